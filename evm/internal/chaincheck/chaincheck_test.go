@@ -136,3 +136,11 @@ func TestLaunchAcceptsAnEndpointWhoseSuggestedTipExceedsItsFeeLimit(t *testing.T
 	strict := evmtest.StartChainWith(t, geth.Options{Flags: []string{"--txpool.pricelimit", "70000000000", "--miner.gasprice", "70000000000"}})
 	require.ErrorContains(t, chaincheck.CheckFeeLimit(t.Context(), strict.Client, geth.ChainNumber), "raise its --rpc.txfeecap")
 }
+
+// Twice 32 gwei exceeds the 59.6 gwei that geth's default fee limit allows for a batch.
+func TestLaunchAcceptsALeastTipAboveHalfTheFeeLimit(t *testing.T) {
+	t.Parallel()
+	chain := evmtest.StartChainWith(t, geth.Options{Flags: []string{"--txpool.pricelimit", "40000000000", "--miner.gasprice", "40000000000"}})
+	chain.RaiseSuggestedTip(200 * params.GWei)
+	require.NoError(t, chaincheck.CheckFeeLimit(t.Context(), chain.Client, geth.ChainNumber))
+}

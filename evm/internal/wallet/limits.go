@@ -20,7 +20,8 @@ const (
 type endpointLimits struct {
 	// feeMax, unless 0, bounds the gas limit times the fee cap, in wei. geth's --rpc.txfeecap is 1 ether by default.
 	feeMax float64
-	tipMin uint64
+	// tipStep is one step above the last refused tip. tipMin exceeds it after a jump toward the suggested tip.
+	tipMin, tipStep uint64
 	// number is that of the latest block at the last refusal.
 	number uint64
 }
@@ -48,13 +49,18 @@ func (w *Wallet) adaptLimits(ctx context.Context, refused *types.Transaction, re
 	switch fees := GetFees(refused); {
 	case IsAboveFeeLimit(refusal):
 		w.limits.feeMax = float64(fees.Cap-fees.Cap/limitStepDivisor) * float64(refused.Gas())
+		w.limits.tipMin = w.limits.tipStep // The jump may have passed every tip that both limits allow.
 	case isBelowTipLimit(refusal):
 		suggested, err := w.endpoint.SuggestGasTipCap(ctx)
 		if err != nil {
 			return false, fmt.Errorf("fetch the suggested tip: %w", err)
 		}
 		// The suggestion follows the tips of recent blocks, which anyone can raise, so it only shortens the search.
-		w.limits.tipMin = max(fees.Tip+fees.Tip/limitStepDivisor+1, min(convertPrice(suggested), 2*fees.Tip))
+		w.limits.tipStep = fees.Tip + fees.Tip/limitStepDivisor + 1
+		w.limits.tipMin = max(w.limits.tipStep, min(convertPrice(suggested), 2*fees.Tip))
+		if w.CheckPrice(refused.Gas()) != nil {
+			w.limits.tipMin = w.limits.tipStep
+		}
 	default:
 		return false, nil
 	}
