@@ -50,7 +50,7 @@ func (s *Sender) attachExchangeID(operations []ledger.Operation) []ledger.Operat
 	return s.getExchangeConditions(operations).Attach(operations)
 }
 
-// outrunsClock reports whether the ledger's time gains on every clock, so that each placement deadline would soon be in its past.
+// outrunsClock reports whether the ledger's time gains on every clock, so that each placement deadline and switch would soon be in its past.
 // An EVM block's timestamp exceeds its parent's by at least a second. intervalMs is a node's word, so it counts only for a devnet.
 func outrunsClock(chainID ledger.ChainID, intervalMs uint64) bool {
 	return chainID.GetEVMChainNumber() == devnetChainNumber && intervalMs > 0 && intervalMs < ledger.SecondMs
@@ -66,7 +66,8 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 		head.IntervalMs = s.verifier.Network().Profile.IntervalMs()
 	}
 	nowMs, isDataLane := s.heads.GetTimeMs(time.Now()), call.request.Lane == protocol.LaneData
-	if acceptsConditions && !outrunsClock(s.chainID, s.network.BlockIntervalMs) {
+	followsClock := acceptsConditions && !outrunsClock(s.chainID, s.network.BlockIntervalMs)
+	if followsClock {
 		conditions.PlacementDeadline = protocol.NewPlacementDeadline(nowMs, head.IntervalMs)
 	}
 	// The ledger orders transactions only within a lane. A switch that ends while the call waits was still meant to cover it.
@@ -77,6 +78,7 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 			continue
 		}
 		if acceptsConditions && existing.IsZero() {
+			conditions.NeedsSwitch = conditions.NeedsSwitch && followsClock
 			operations[index].Data = conditions.EncodeOperation(operation)
 		}
 		if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {

@@ -6,7 +6,7 @@
 
 **Cause:** An EVM block's timestamp must exceed its parent's, in whole seconds. A client counts the deadline from its own clock.
 
-**Fix:** Both clients omit the placement deadline if the chain id is that of the devnet, 1337, and the node reports an interval below a second. The other conditions remain.
+**Fix:** Both clients omit the placement deadline if the chain id is that of the devnet, 1337, and the node reports an interval below a second. [CHAIN-50](CHAIN-50-fast-devnet-needs-switch.md) does the same for the switch's condition.
 The chain id is part of each signature, so no node of another chain can cause that.
 
 **Rejected, unbuilt:**

@@ -79,16 +79,15 @@ export class ConditionPolicy {
     // The cancels of a key rotation are meant for every exchange.
     const isRotation = operations.some(({ kind }) => kind === "authority");
     const exchangeId = isRotation ? undefined : computeExchangeId(custodyAddress);
-    const placementDeadline = outrunsClock(this.trust.network?.chainId, this.trust.reportedNetwork?.block_interval_ms)
-      ? undefined
-      : { timeMs: this.trust.getTimeMs() + durationMs, durationMs };
+    const followsClock = !outrunsClock(this.trust.network?.chainId, this.trust.reportedNetwork?.block_interval_ms);
+    const placementDeadline = followsClock ? { timeMs: this.trust.getTimeMs() + durationMs, durationMs } : undefined;
     const requests: SwitchRequest[] = [];
     const conditional = operations.map((operation, operationIndex): Operations[number] => {
       if (operation.kind !== "data") return operation;
       const { account = this.#account, switchEnd: end } = summarizeOperation(operation.payload);
       if (end) requests.push(this.#addSwitchRequest(account, { end, operationIndex }));
       if (!this.#hasConditions()) return operation;
-      const needsSwitch = this.#isSwitchRunning(account, callTimeMs, callHeight);
+      const needsSwitch = followsClock && this.#isSwitchRunning(account, callTimeMs, callHeight);
       return {
         kind: "data",
         payload: appendConditions(operation.payload, { exchangeId, placementDeadline, needsSwitch }),
@@ -152,8 +151,8 @@ export class ConditionPolicy {
   }
 }
 
-/** Reports whether the ledger's time gains on every clock, so that each placement deadline would soon be in its past. An EVM
- * block's timestamp exceeds its parent's by at least a second. The interval is a node's word, so it counts only for a devnet. */
+/** Reports whether the ledger's time gains on every clock, so that each placement deadline and switch would soon be in its past.
+ * An EVM block's timestamp exceeds its parent's by at least a second. The interval is a node's word, so it counts only for a devnet. */
 export function outrunsClock(chainId = "", intervalMs = 0): boolean {
   return chainId.startsWith(DEVNET_CHAIN_ID_PREFIX) && intervalMs > 0 && intervalMs < 1000;
 }
