@@ -32,7 +32,7 @@ func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfAnother(t *testing
 	f.placeLimitOrder("b", "SELL", "1", "5")
 	require.Equal(t, true, f.getSwitchTimeMs() > 0)
 
-	// A new directory, like a crash, leaves no record that the key has no order.
+	// A new directory leaves no record that the key has no order.
 	restartConnector(idleKey, 0)
 	f.StepUntil("the switch is removed, because CONNECT-401 is marked as expected to fail", func() bool { return f.getSwitchTimeMs() == 0 })
 	require.ExpectedFailure(t, "CONNECT-401", f.countOpenOrders() == 1)
