@@ -163,3 +163,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-reads.md](review-reads.md): an independent test of the fixes of reads and streams
 - [review-storage.md](review-storage.md): an independent test of the fixes of damaged storage and of the custody succession
 - [review-testers-fixes.md](review-testers-fixes.md): an independent test of the fixes that testers made in the connector, on EVM chains, and in the rules and signers
+- [review-closing-and-suspensions.md](review-closing-and-suspensions.md): an independent test of late refunds, suspensions and replaced listings
