@@ -153,3 +153,41 @@ func TestCancelFollowsASignedDepositWhoseOrderItMayOvertake(t *testing.T) {
 		f.sender.update(func() { require.Equal(t, 2, len(f.listPending(protocol.LaneTransfer))) })
 	})
 }
+
+func TestOnlyACancelOfTheMemoOrderFollowsASignedDeposit(t *testing.T) {
+	for name, operations := range map[string][]protocol.Operation{
+		"cancel of all markets": {protocol.CancelAll{Market: protocol.AllMarkets}},
+		"ladder and no-op":      {protocol.ReplaceLadder{FirstID: 1}, protocol.NoOp{Nonce: 5}},
+		"cancel and switch":     {protocol.CancelAll{}, protocol.ScheduleCancelAll{}},
+		"cancel and revocation": {protocol.CancelOrder{ID: 7}, protocol.CancelAll{}, protocol.RevokeTradeKey{Key: newTestKey(1).Address()}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+				deposit := require.Value(f.Deposit(t.Context(), Funds{"0.5", "COIN"}, "buy 1 KAL @ 0.25"))
+				outcome := require.Value(f.Execute(t.Context(), operations...))
+				f.base.produceBlocks(1)
+				require.Equal(t, 3, len(f.base.executed))
+				for _, transaction := range f.base.executed {
+					decoded := f.sender.decodeOperations(transaction.Operations)
+					if transaction.Lane == protocol.LaneData {
+						require.Equal(t, outcome.ID, transaction.ComputeID(testChainID))
+						require.Equal(t, len(operations), len(decoded))
+					} else if transaction.ComputeID(testChainID) != deposit.ID {
+						require.Equal(t, []protocol.Operation{protocol.CancelOrder{ID: protocol.ComputeMemoOrderID(testChainID, deposit.ID, 0)}}, decoded)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestCancelOfAMemoOrderIgnoresOnlyAnUnknownOrder(t *testing.T) {
+	for code, isRejected := range map[string]bool{protocol.ReasonUnknownOrder.String(): false, "malformed": true} {
+		outcome := &api.TransactionLookup{}
+		outcome.Inclusion = &api.Inclusion{Final: true}
+		for _, code := range []string{protocol.ReasonUnknownOrder.String(), code} {
+			outcome.Operations = append(outcome.Operations, api.OperationOutcome{Status: api.OperationRejected, Reason: &api.Reason{Code: code}})
+		}
+		require.Equal(t, isRejected, checkRejection(UnconfirmedError{}, outcome, sendOptions{cancelsMemoOrders: true}) != nil)
+	}
+}

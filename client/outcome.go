@@ -28,8 +28,8 @@ func (c Confirmation) getStage() api.Stage {
 	return [...]api.Stage{ConfirmFinal: api.StageFinal, ConfirmIncluded: api.StagePaid, ConfirmSubmitted: api.StageMempool}[c]
 }
 
-// ErrPartiallyExecuted means that a call has missed its goal, but has moved funds or placed an order. The usual cause is a deposit
-// whose memo was rejected, and whose coins were not refunded. The outcome is returned too. Do not repeat the call.
+// ErrPartiallyExecuted means that a call has missed its goal, but has moved funds, or placed or cancelled an order. The usual cause is a
+// deposit whose memo was rejected, and whose coins were not refunded. The outcome is returned too. Do not repeat the call.
 var ErrPartiallyExecuted = errors.New("the call was partially executed")
 
 // RejectedError means that the exchange rejected an operation, which then had no effect, or refunded
@@ -145,7 +145,10 @@ func checkMovedFunds(outcome *api.TransactionLookup) error {
 
 // checkRejection returns the error of the first rejected operation of outcome, or rewords a rejection that options ignores.
 func checkRejection(identity UnconfirmedError, outcome *api.TransactionLookup, options sendOptions) error {
-	index := slices.IndexFunc(outcome.Operations, func(operation api.OperationOutcome) bool { return operation.Status == api.OperationRejected })
+	index := slices.IndexFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		isIgnored := options.cancelsMemoOrders && operation.Reason != nil && operation.Reason.Code == protocol.ReasonUnknownOrder.String()
+		return operation.Status == api.OperationRejected && !isIgnored
+	})
 	if index < 0 {
 		return nil
 	}

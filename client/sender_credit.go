@@ -61,7 +61,7 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 				return nil
 			}
 			s.failSupersededCalls(call.registration, findMarket)
-			call.missesEarlierCall = call.undoesCalls && s.hasSupersededDeposit(call)
+			call.memoCancels = s.listMemoCancels(call)
 			s.startCall(call)
 			return nil
 		})

@@ -38,7 +38,7 @@ type TraderOptions struct {
 //
 //   - *RejectedError: the exchange rejected an operation, for good unless Provisional is set. The outcome is returned too.
 //   - ErrPaymentRefused: the payout is claimable. The outcome is returned too.
-//   - ErrPartiallyExecuted: funds have moved although the call has missed its goal. The outcome is returned too.
+//   - ErrPartiallyExecuted: the call has taken effect, but has missed its goal. The outcome is returned too.
 //   - *UnconfirmedError: the transaction may still execute.
 //   - any other error, such as *RefusedError or ErrOverloaded: nothing was executed.
 type Trader struct {

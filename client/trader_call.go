@@ -30,6 +30,8 @@ type sendOptions struct {
 	placedIDs, replacedIDs []uint64
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
+	// cancelsMemoOrders does so for every operation, because the call that these cancels follow has usually closed their orders.
+	cancelsMemoOrders bool
 	// namesAccount is set if TraderOptions.Account is, even to the key's own address.
 	namesAccount bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
@@ -57,8 +59,8 @@ type traderCall struct {
 	// hasReturnedError says that this came with an error.
 	hasReturnedEarly, hasReturnedError bool
 	returnedResults                    []operationResult
-	// missesEarlierCall is set if it would undo an earlier call in the transfer lane, which no block held when it was signed.
-	missesEarlierCall bool
+	// memoCancels is the result of listMemoCancels when the call was signed.
+	memoCancels []protocol.Operation
 }
 
 // Progress is the state of a transaction whose outcome is not yet settled.
@@ -141,8 +143,10 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
 		return nil, t.newUnknownAccountError()
 	}
-	if outcome != nil && call.missesEarlierCall && !verify.HasPayment(request.Operations) {
-		return t.repeatBehindDeposit(ctx, request, options, outcome, err)
+	if outcome != nil && len(call.memoCancels) > 0 && !verify.HasPayment(request.Operations) {
+		if cancelErr := t.cancelMemoOrders(ctx, call); cancelErr != nil {
+			return outcome, cancelErr
+		}
 	}
 	return outcome, err
 }

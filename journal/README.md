@@ -164,3 +164,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-storage.md](review-storage.md): an independent test of the fixes of damaged storage and of the custody succession
 - [review-testers-fixes.md](review-testers-fixes.md): an independent test of the fixes that testers made in the connector, on EVM chains, and in the rules and signers
 - [review-closing-and-suspensions.md](review-closing-and-suspensions.md): an independent test of late refunds, suspensions and replaced listings
+- [review-repeated-cancel.md](review-repeated-cancel.md): an independent test of the Go cancel behind a deposit

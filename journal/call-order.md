@@ -11,5 +11,5 @@ No option below was timed. They were compared by what they do to callers.
 
 A call registers what is known at its start: its market and id. The market is resolved only when a cancel asks, so a symbol that the catalog still lacks matches only a cancel of all markets.
 
-A signed transaction cannot be failed. In its own lane the cancel follows it. A deposit with an order in its memo is in another lane, so the cancel is sent at once and then again behind the deposit.
+A signed transaction cannot be failed. In its own lane the cancel follows it. A deposit with an order in its memo is in another lane, so the cancel is sent at once, and a cancel of that order's id follows the deposit. Repeating the whole call there undid later calls ([CALL-50](bugs/CALL-50-repeated-cancel-undoes-later-calls.md)).
 An EVM wallet's deposit has no such lane, and a concurrent cancel can still miss it.

@@ -26,7 +26,7 @@ The same model wrote the fixes of the finds below.
 | The promise check after READ-30, with the seed that had shown it | It passed. |
 
 In the failed run, the no-op of one Go call, which also had an empty ladder, was not counted exactly once, although its transaction was in the block that its outcome named. The record was not kept.
-The likely cause is that the Go client repeats a cancel behind a deposit with an order in its memo, which the checker does not expect and READ-30 does not change.
+[CALL-50](bugs/CALL-50-repeated-cancel-undoes-later-calls.md) reproduces that symptom: the Go client repeated the whole call behind a deposit with an order in its memo.
 
 By reading, `Ledger.SubmitTransactions` through nodes returns a syncing node's `mempool_full` and tries no other node. A `Trader` does not use that route.
 
