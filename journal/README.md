@@ -161,6 +161,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-rules-and-signers.md](review-rules-and-signers.md): an independent test of rules version 6, the upgrade to it, and the fixes of the signers
 - [review-clients.md](review-clients.md): an independent test of the fixes of the clients, the CLI and the page
 - [review-reads.md](review-reads.md): an independent test of the fixes of reads and streams
+- [review-follow-up-fixes.md](review-follow-up-fixes.md): an independent test of the fixes that those two reviews made, and the cause of CALL-35
 - [review-storage.md](review-storage.md): an independent test of the fixes of damaged storage and of the custody succession
 - [review-testers-fixes.md](review-testers-fixes.md): an independent test of the fixes that testers made in the connector, on EVM chains, and in the rules and signers
 - [review-closing-and-suspensions.md](review-closing-and-suspensions.md): an independent test of late refunds, suspensions and replaced listings

@@ -34,7 +34,7 @@ If another device wins a race of rotations, the page calls its own unfinished un
 | `standard`, seed 97550847 | 131c5d73 | CALL-34, and one late block of payouts while other tests shared the cores |
 | geth, seed 882714416 | 068c3487 | Passed. A first attempt ended when its shell hung up. |
 | `fast`, seed 3451369241 | 784d0c75 | Passed |
-| `standard`, seed 97550847 | 81149639 | CALL-34 is gone, but the run failed with one other violation (CALL-35, open): a gateway reported `mempool` for a transaction that the ledger did not know. Its cause is unknown. |
+| `standard`, seed 97550847 | 81149639 | CALL-34 is gone, but the run failed with one other violation ([CALL-35](bugs/CALL-35-mempool-unknown-to-the-ledger.md)): a gateway reported `mempool` for a transaction that a key rotation had invalidated. |
 
 ## The changed tests
 

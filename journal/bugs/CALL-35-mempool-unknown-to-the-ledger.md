@@ -1,7 +1,14 @@
-# CALL-35: a gateway reported `mempool` for a transaction that the ledger did not know
+# CALL-35: a gateway reported `mempool` for a transaction that the ledger had dropped
 
-**Found by:** A model that tested the clients' fixes at 81149639.
+**Found by:** A model that tested the clients' fixes at 81149639. Another model found the cause.
 
 **How it showed:** `tools/promisecheck/run-local standard` with `SEED=97550847` ended with one violation of `submission-stages`, at block 221.
 
-**State:** Open. It was seen once, its cause is unknown, and it has no test.
+**Cause:** The ledger had admitted a deposit, and block 221 held its sender's key rotation, so the ledger dropped it (L6). A node learns of such a loss only when it resubmits.
+That is after 2 blocks in `standard`, or up to 48 s if the transaction has already waited long. Until then it reports `mempool`, also to a repeated submission.
+A7 promises only that the ledger admitted the transaction, but the checker excused a loss only by a fork or a replica's failure.
+
+**Reproduction:** Submit a transfer behind an unused sequence number, rotate the key, and submit it again after each block. 699c950e and the newer code both answer `mempool` at the rotation's block and `queued` afterwards.
+Without the rotation, the ledger keeps the transfer.
+
+**State:** No fix caused it, and the node is unchanged. The checker has to excuse a rotation of that sender between the admission and the probe. With that rule, and the sender added to the probe, the same record passes.
