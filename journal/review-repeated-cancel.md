@@ -13,5 +13,9 @@ Each run had 4 signers, 2 gateways and blocks of 2 s. Each trader started the de
 
 Forks that reorder each block did not move a cancel ahead of its deposit, even with 699c950e, so they test nothing here.
 
+The checker of streams ran twice with the fix, and all 6,832 and 6,876 calls with an outcome executed once. The second run passed.
+The first used a checker that lacks the closure reason `self_trade`, and failed on that and on one of 718 order lookups. For a reused id, the gateway returned an order rejected with `switch_not_set`, and the checker expected one that the switch had cancelled.
+That answer is right under [READ-8](bugs/READ-8-lookup-of-reused-id.md) if the rejection came second in one block, but no record was kept to confirm it.
+
 By reading, the TypeScript client signs each call once and sends nothing behind a deposit. Its cancel can still miss the memo's order (CLIENT-401).
 No existing test was changed. An EVM chain, a failure of the second transaction and the TypeScript client were not run.
