@@ -11,4 +11,4 @@ A7 promises only that the ledger admitted the transaction, but the checker excus
 **Reproduction:** Submit a transfer behind an unused sequence number, rotate the key, and submit it again after each block. 699c950e and the newer code both answer `mempool` at the rotation's block and `queued` afterwards.
 Without the rotation, the ledger keeps the transfer.
 
-**State:** No fix caused it, and the node is unchanged. The checker has to excuse a rotation of that sender between the admission and the probe. With that rule, and the sender added to the probe, the same record passes.
+**State:** No fix caused it, and the node is unchanged. The checker now excuses a rotation of that sender between the admission and the probe. With that rule, and the sender added to the probe, the same record passes.
