@@ -27,3 +27,8 @@ The ten fixes changed no assertion of an existing test.
 ## Not tried
 
 BOT-30, 32, 33 and 34 got a reading and their own scripts, but no new case. The connector's throughput was not measured after BOT-50's fix, and CHAIN-51's was not run with a relay at a least tip of 40 gwei.
+
+## The last fixes
+
+Another model tested CALL-50, RULES-50, BOT-50, CHAIN-50, CHAIN-51 and TOOL-50 on real processes. TOOL-50's fix had caused CALL-72, and CALL-50's had left CALL-70. The others held.
+It accepted the promise check's excuse for CALL-35. It rejected marking KNOWN-3's case with slow signers as a race, since no run has passed, so that case is an expected failure again.

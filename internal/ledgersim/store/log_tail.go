@@ -82,37 +82,26 @@ func InspectLogTail(fileSystem vfs.FS, directory string) (LogTail, error) {
 
 // scanUnreadChunks looks for the trailer of log logNumber, and for an intact chunk that starts a record after the one at offset start,
 // which less than longHeaderBytes of padding can precede. A transaction can hold the bytes of either, so the scan omits
-// the payloads of intact chunks and the stale data of a reused file.
+// the payloads of intact chunks. It searches all other bytes, because a damaged header looks like the stale data of a reused file.
 func scanUnreadChunks(content []byte, start int, logNumber uint32) (hasTrailer, hasLaterRecord bool) {
 	trailer := binary.LittleEndian.AppendUint32([]byte{chunkTypeOffset: chunkTypeTrailer}, logNumber+1)
-	damagedBlockEnd := 0
 	for offset := start; offset < len(content); {
 		blockEnd := min(offset-offset%logBlockBytes+logBlockBytes, len(content))
 		chunk := content[offset:blockEnd]
 		if bytes.HasPrefix(chunk, trailer) {
 			return true, hasLaterRecord
 		}
-		chunkBytes, isCurrent := measureIntactChunk(chunk), hasLogNumber(chunk, logNumber)
-		switch {
-		case chunkBytes > 0:
-			hasLaterRecord = hasLaterRecord || (isCurrent && startsRecordByType[chunk[chunkTypeOffset]] && offset >= start+longHeaderBytes)
-			offset += chunkBytes
-		case !isCurrent && blockEnd != damagedBlockEnd && startsWithStaleChunk(content[blockEnd:], logNumber):
-			offset = blockEnd // The log has overwritten the header of a stale chunk, and this is the rest of its payload.
-		default:
-			damagedBlockEnd = blockEnd
-			offset++
+		chunkBytes := measureIntactChunk(chunk)
+		if chunkBytes > 0 && hasLogNumber(chunk, logNumber) && startsRecordByType[chunk[chunkTypeOffset]] && offset >= start+longHeaderBytes {
+			hasLaterRecord = true
 		}
+		offset += max(1, chunkBytes)
 	}
 	return false, hasLaterRecord
 }
 
 func hasLogNumber(chunk []byte, logNumber uint32) bool {
 	return len(chunk) >= shortHeaderBytes && binary.LittleEndian.Uint32(chunk[chunkNumberOffset:]) == logNumber
-}
-
-func startsWithStaleChunk(content []byte, logNumber uint32) bool {
-	return !hasLogNumber(content, logNumber) && measureIntactChunk(content) > 0
 }
 
 // measureIntactChunk returns the size of the chunk at the start of content, or 0 if it is incomplete or its checksum is wrong.

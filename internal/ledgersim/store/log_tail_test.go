@@ -71,7 +71,7 @@ func TestStaleRecordsOfAReusedLogAreNoDamage(t *testing.T) {
 	}
 }
 
-func TestImitatedTrailersInValuesAreNoDamage(t *testing.T) {
+func TestImitatedTrailersInAReusedLogHideNoDamage(t *testing.T) {
 	directory := t.TempDir()
 	var trailers []byte
 	for logNumber := range uint32(50) {
@@ -98,7 +98,7 @@ func TestImitatedTrailersInValuesAreNoDamage(t *testing.T) {
 		expected LogTail
 	}{
 		"closed":                        {closed, LogTailClosed},
-		"killed":                        {killed, LogTailUnclosed},
+		"closed, first header zeroed":   {slices.Concat(make([]byte, 512), closed[512:]), LogTailDamaged},
 		"killed, second record damaged": {flipBit(killed, len(value)*3/2), LogTailDamaged},
 		"closed, last record damaged":   {flipBit(closed, len(value)*5/2), LogTailDamaged},
 	} {
