@@ -17,17 +17,18 @@ const failedSignerPercent = 29
 const faultCutRegion = "cut-region"
 
 var faultsByName = map[string]func(*localNetwork, context.Context) error{
-	"kill-gateway":   func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
-	"pause-gateway":  func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
-	"kill-leader":    (*localNetwork).DestroyLedgerLeader,
-	"pause-leader":   (*localNetwork).pauseLeader,
-	"lose-region":    (*localNetwork).loseRegion,
-	"kill-signers":   (*localNetwork).killSigners,
-	"starve-signers": (*localNetwork).starveSigners,
-	faultCutRegion:   (*localNetwork).cutRegion,
-	BidsForCrash:     (*localNetwork).crashMarket,
-	faultBankRun:     (*localNetwork).wipeRegion,
-	BidsForPriceDrop: (*localNetwork).dropPrice,
+	"kill-gateway":    func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
+	"pause-gateway":   func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
+	"kill-leader":     (*localNetwork).DestroyLedgerLeader,
+	"pause-leader":    (*localNetwork).pauseLeader,
+	"lose-region":     (*localNetwork).loseRegion,
+	"kill-signers":    (*localNetwork).killSigners,
+	"starve-signers":  (*localNetwork).starveSigners,
+	"starve-replicas": (*localNetwork).starveReplicas,
+	faultCutRegion:    (*localNetwork).cutRegion,
+	BidsForCrash:      (*localNetwork).crashMarket,
+	faultBankRun:      (*localNetwork).wipeRegion,
+	BidsForPriceDrop:  (*localNetwork).dropPrice,
 }
 
 // ListFaults returns the values of LocalConfig.Fault.

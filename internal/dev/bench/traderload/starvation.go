@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/kaldera-market/kaldera/internal/dev/devnet"
@@ -14,9 +15,9 @@ import (
 const (
 	// starvedSignerPercent is more than suspensions can make up for.
 	starvedSignerPercent = 45
-	// demandDuration is the time over which a signer's need of processor time is measured.
+	// demandDuration is the time over which a process's need of processor time is measured.
 	demandDuration = 5 * time.Second
-	// quotaInterval is the time between two checks of a signer's quota, and creditMax how much unused time of it is kept.
+	// quotaInterval is the time between two checks of a process's quota, and creditMax how much unused time of it is kept.
 	quotaInterval = 5 * time.Millisecond
 	creditMax     = 100 * time.Millisecond
 )
@@ -28,8 +29,26 @@ func (n *localNetwork) starveSigners(ctx context.Context) error {
 	return devnet.RunOnNodes(n.listSpreadSigners(starvedSignerPercent), func(node *devnet.Node) error { return starveNode(ctx, node) })
 }
 
+// starveReplicas gives each ledger replica half of the processor time that it has just needed, until the load ends.
+func (n *localNetwork) starveReplicas(ctx context.Context) error {
+	ctx, cancel := context.WithDeadline(ctx, n.endTime)
+	defer cancel()
+	var group errgroup.Group
+	for _, replica := range n.ListReplicaProcesses() {
+		group.Go(func() error { return starveNode(ctx, replica) })
+	}
+	return group.Wait()
+}
+
+// pausableProcess is a signer or a ledger replica.
+type pausableProcess interface {
+	Pause()
+	Resume()
+	GetPID() int
+}
+
 // starveNode pauses node whenever it has exceeded its quota, as the kernel does for a control group.
-func starveNode(ctx context.Context, node *devnet.Node) error {
+func starveNode(ctx context.Context, node pausableProcess) error {
 	defer node.Resume()
 	first, err := readProcessorTime(node.GetPID())
 	if err != nil || !wait.Sleep(ctx, demandDuration) {
