@@ -54,6 +54,9 @@ func (g *Gateway) Kill() { g.process.stop(syscall.SIGKILL) }
 // Pause sends SIGSTOP, after which the gateway accepts connections and answers nothing.
 func (g *Gateway) Pause() { g.process.sendSignal(syscall.SIGSTOP) }
 
+// Resume ends Pause.
+func (g *Gateway) Resume() { g.process.sendSignal(syscall.SIGCONT) }
+
 // Restart starts the gateway's process, after killing the one that is running.
 func (g *Gateway) Restart() (err error) {
 	g.Kill()

@@ -19,6 +19,7 @@ const faultCutRegion = "cut-region"
 var faultsByName = map[string]func(*localNetwork, context.Context) error{
 	"kill-gateway":    func(n *localNetwork, _ context.Context) error { n.gateways[0].Kill(); return nil },
 	"pause-gateway":   func(n *localNetwork, _ context.Context) error { n.gateways[0].Pause(); return nil },
+	"slow-gateway":    (*localNetwork).slowGateway,
 	"kill-leader":     (*localNetwork).DestroyLedgerLeader,
 	"pause-leader":    (*localNetwork).pauseLeader,
 	"lose-region":     (*localNetwork).loseRegion,
