@@ -6,6 +6,6 @@
 
 **Cause:** The scan took the zeroed header for stale data, and skipped the block with its intact later records and the trailer.
 
-**Fix:** That skip is undone, so part of TOOL-50 returns.
+**Fix:** That skip was undone. A record of the height has since replaced the scan ([TOOL-33](TOOL-33-restore-ignores-emptied-backup.md)).
 
-**Tests:** `TestImitatedTrailersInAReusedLogHideNoDamage` fails with the skip. It no longer requires that a killed log with imitations in its last block passes.
+**Test:** `TestRestoreFailsForEachDamageOfAMirrorsLog`.

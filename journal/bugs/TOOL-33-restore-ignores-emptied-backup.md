@@ -7,7 +7,7 @@
 - **Cost:** A restore that names an emptied directory needs `--last-height`.
 - **Test:** `TestRestoreTakesNoDamagedBackupForAShortOne`.
 
-## The log of a mirror, a replica or an earlier backup
+## Second fix, since replaced: reading the end of the log
 
 One flipped bit in the middle of a mirror's log cut a restore from block 30 to block 14, with status 0 and no message. The restore now reads what follows the last valid record.
 Each row is one run of separate processes.
@@ -26,5 +26,16 @@ Each row is one run of separate processes.
   The next attempt knew only the chunks with that field, and missed the killed mirror's flipped bit: a new database writes its first log in the older format.
 - **Not tried:** A flush when a mirror stops would leave no block in its log, but could block the stop on a full disk. A deleted newest log is not detected if an older, closed one remains.
 - **Cost:** A damaged log needs `--last-height` even if another source is longer. So does a killed source whose two unsynced records reached the disk out of order. [TOOL-50](TOOL-50-imitated-log-trailer.md) covers bytes that imitate the trailer. The check depends on Pebble's log format.
-- **Tests:** `TestInspectLogTailTellsDamageFromAnInterruptedWrite`, `TestStaleRecordsOfAReusedLogAreNoDamage`, `TestRestoreFailsForADamagedRecordOfAMirrorsLog` and `TestRestoreNamesTheLastBlockOfAnUnclosedLog`.
-  `TestExpectedFailureRestoreFailsForAMirrorsTruncatedLog` shows what remains.
+
+## Third fix: a record of the height
+
+A model that tested the second fix deleted a mirror's newest log, and the restore ended at block 185 of 298 without a message. With the last sector of a stopped mirror zeroed, it ended at 240 and only warned.
+
+- **Cause:** The log was the only evidence of its own length. The claim above that a truncation cannot be told from a power loss held only because no other file changed with a write.
+- **Fix:** `chain/height` holds the highest head that the chain has synced, with a checksum. It is written after the blocks' sync, so no crash leaves it too high, and a start never lowers it.
+  A restore needs every block up to that height from some source, or `--last-height`. `ledger recover` needs them in `chain/` or `raft/`, or a flag that accepts a loss. The scan of the log is deleted.
+- **Cost:** A write of 12 bytes for each block, and a sync in the background. A power loss can therefore leave the record lower by the blocks of one sync. A damaged record counts as a damaged chain.
+  A file-by-file copy of a running directory can have a record above its blocks, and then needs `--last-height`.
+- **Rejected, by reasoning:** A sync on the block's path would add a third to the two that a replica makes. Refusing a start below the record would stop a mirror that can copy the blocks again.
+- **What remains:** A directory of an earlier release has no record until this release has opened it. Any damage of its log only warns, also the flipped bit that the scan found.
+- **Tests:** Those of `recorded_height_test.go`. `TestExpectedFailureRestoreFailsForTheTruncatedLogOfAnEarlierRelease` shows what remains.

@@ -18,12 +18,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func TestExpectedFailureRestoreFailsForAMirrorsTruncatedLog(t *testing.T) {
+func TestExpectedFailureRestoreFailsForTheTruncatedLogOfAnEarlierRelease(t *testing.T) {
 	c := newCopiedLedger(t)
 	c.ProduceBlocks(6)
 	store, head := c.createArchive(""), c.ProduceBlocks(60)
 	options := service.RestoreOptions{MirrorDirectory: c.createMirror()}
-	damageFiles(t, filepath.Join(options.MirrorDirectory, "chain", "*.log"), func(content []byte) []byte { return content[:len(content)/2] })
+	require.NoError(t, os.Remove(getHeightPath(options.MirrorDirectory)))
+	damageFiles(t, findNewestLog(options.MirrorDirectory), truncateToHalf)
 	restored, err := restoreLedger(t, options, store)
 	require.ExpectedFailure(t, "TOOL-33", err == nil && restored.Height < ledger.ComputeFinalHeight(head.Height))
 }

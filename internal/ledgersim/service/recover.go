@@ -35,6 +35,11 @@ type RecoverOptions struct {
 	ResetsMembers bool
 }
 
+// abandonsStoredBlocks reports whether the operator accepts the loss of blocks that the directory once had.
+func (o RecoverOptions) abandonsStoredBlocks() bool {
+	return o.Waivers.Watermarks || o.Waivers.Objections
+}
+
 // NodeBlock is a block that a node has applied.
 type NodeBlock struct {
 	ledger.BlockRef
@@ -83,6 +88,11 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 	}); err != nil {
 		return Recovery{}, err
 	}
+	if options.abandonsStoredBlocks() {
+		if err := r.directory.Chain.ResetRecordedHeight(); err != nil {
+			return Recovery{}, err
+		}
+	}
 	if options.ResetsMembers {
 		if err := os.RemoveAll(r.directory.JoinPath(datadir.RaftDirectoryName)); err != nil {
 			return Recovery{}, err
@@ -118,7 +128,20 @@ func (r *replica) checkDirectory(log *store.RaftLog, options RecoverOptions) (he
 	if !options.Waivers.Watermarks {
 		err = r.checkWatermarks(log, options)
 	}
+	if err == nil && !options.abandonsStoredBlocks() {
+		err = r.checkRecordedHeight(tip.GetHead().Height)
+	}
 	return tip.GetHead().Ref(), err
+}
+
+// checkRecordedHeight refuses a directory that has stored a block above headHeight.
+func (r *replica) checkRecordedHeight(headHeight uint64) error {
+	recordedHeight, err := store.LoadRecordedHeight(r.directory.FileSystem, r.directory.JoinPath(datadir.ChainDirectoryName))
+	if err == nil && recordedHeight > headHeight {
+		return fmt.Errorf("%w: it has stored block %d, and its damaged log ends at %d; use another directory, or accept the loss with --abandon-lost-blocks",
+			consensus.ErrLostBlocks, recordedHeight, headHeight)
+	}
+	return err
 }
 
 // checkWatermarks compares the directory with each watermark of this ledger on the machine. With options.ReplicaIndex it omits those of

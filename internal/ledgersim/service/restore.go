@@ -110,7 +110,7 @@ func rebuildDirectory(ctx context.Context, fileSystem vfs.FS, directory string, 
 	if err := target.SaveManifest(describeGenesis(genesis, source.first.Ref(), files), false); err != nil {
 		return ledger.BlockRef{}, err
 	}
-	source.reportUnclosedLogs()
+	source.reportUnrecordedEnds()
 	return head, os.Remove(target.JoinPath(restoreMarkerName))
 }
 

@@ -66,12 +66,18 @@ func (a *archiveSource) describeError(err error) error { return a.span.Segment.N
 
 func (a *archiveSource) String() string { return "archive " + a.Store.String() }
 
+// recordedEnd is the result of store.LoadRecordedHeight. It is the zero value for a directory without that record.
+type recordedEnd struct {
+	height uint64
+	err    error
+}
+
 // chainSource reads the chain of a mirror or a backup.
 type chainSource struct {
 	*store.Chain
 	name     string
 	isBackup bool
-	logTail  store.LogTail
+	end      recordedEnd
 }
 
 func (c *chainSource) loadBlock(_ context.Context, height uint64) ([]byte, error) {
@@ -81,8 +87,10 @@ func (c *chainSource) loadBlock(_ context.Context, height uint64) ([]byte, error
 		switch {
 		case errors.Is(headErr, store.ErrNotFound): // Every initialized directory has stored a block.
 			err = errors.New("its chain has lost every block")
-		case c.logTail == store.LogTailDamaged && headHeight < height:
-			err = fmt.Errorf("its log is damaged after block %d", headHeight)
+		case headHeight < height && height <= c.end.height:
+			err = fmt.Errorf("its log is damaged after block %d, and it has stored block %d", headHeight, c.end.height)
+		case headHeight < height && c.end.err != nil:
+			err = c.end.err
 		case headErr != nil || headHeight < height: // The lookup itself has succeeded.
 			return nil, errChainEnded
 		}
@@ -231,11 +239,12 @@ func (m *blockMerger) checkFinalBlocks(selected *mergedSource) error {
 	return nil
 }
 
-// advance makes block the head, and drops the sources that cannot continue it.
+// advance makes block the head, and drops the sources that have ended or left the chain. One with another block that is not final stays,
+// because its log may have lost the fork that replaced it, and later blocks.
 func (m *blockMerger) advance(block *ledgersim.Block) {
 	m.head = block
 	m.sources = slices.DeleteFunc(m.sources, func(source *mergedSource) bool {
-		return errors.Is(source.err, errChainEnded) || (source.err == nil && source.block.Hash != block.Hash)
+		return errors.Is(source.err, errChainEnded) || (source.err == nil && source.block.Hash != block.Hash && source.isFinal(block.Height))
 	})
 	for _, source := range m.sources {
 		if _, isArchive := source.blockSource.(*archiveSource); isArchive && source.err == nil && m.archivedEnd == block.Height {

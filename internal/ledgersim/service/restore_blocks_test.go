@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -249,33 +247,4 @@ func TestRestoreTakesNoDamagedBackupForAShortOne(t *testing.T) {
 	require.NoError(t, require.Value(datadir.Open(options.BackupDirectory)).Close())
 	_, err := restoreLedger(t, options, store)
 	require.ErrorContains(t, err, "lost every block")
-}
-
-func TestRestoreFailsForADamagedRecordOfAMirrorsLog(t *testing.T) {
-	c := newCopiedLedger(t)
-	head := c.ProduceBlocks(20)
-	options, intactBackup := service.RestoreOptions{MirrorDirectory: c.createMirror()}, c.createBackup()
-	damageFiles(t, filepath.Join(options.MirrorDirectory, "chain", "*.log"), func(content []byte) []byte {
-		content[len(content)-100] ^= 1
-		return content
-	})
-	_, err := restoreLedger(t, options)
-	require.ErrorContains(t, err, "its log is damaged after block")
-	options.BackupDirectory, options.LastHeight = intactBackup, &head.Height
-	require.Equal(t, head, require.Value(restoreLedger(t, options)))
-}
-
-func TestRestoreNamesTheLastBlockOfAnUnclosedLog(t *testing.T) {
-	c := newCopiedLedger(t)
-	head := c.ProduceBlocks(20)
-	var output strings.Builder
-	options := service.RestoreOptions{MirrorDirectory: c.createMirror(), Logger: slog.New(slog.NewTextHandler(&output, nil))}
-	require.Equal(t, head, require.Value(restoreLedger(t, options)))
-	require.Equal(t, "", output.String())
-	damageFiles(t, filepath.Join(options.MirrorDirectory, "chain", "*.log"), func(content []byte) []byte { return content[:len(content)-100] })
-	restored := require.Value(restoreLedger(t, options))
-	expected := fmt.Sprintf("directory=%s last_height=%d restored_height=%[2]d", options.MirrorDirectory, restored.Height)
-	if restored.Height >= head.Height || !strings.Contains(output.String(), expected) {
-		t.Errorf("restored block %d of %d with output %q, expected an earlier block and %q", restored.Height, head.Height, output.String(), expected)
-	}
 }

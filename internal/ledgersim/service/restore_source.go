@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -39,7 +40,9 @@ type restoreSource struct {
 type sourceDirectory struct {
 	*datadir.Directory
 	details ledgerapi.Details
-	logTail store.LogTail
+	end     recordedEnd
+	// hasHeightFile is false for the directory of an earlier release.
+	hasHeightFile bool
 }
 
 func (d *sourceDirectory) hasAttachment() bool { return d.details.HasAttachment }
@@ -109,11 +112,11 @@ func openSourceDirectory(path string, isMirror bool) (*sourceDirectory, error) {
 	if opened.Chain, err = store.OpenReadOnlyChain(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	logTail, err := store.InspectLogTail(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName))
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read the log of %s: %w", path, err), opened.Close())
+	source := &sourceDirectory{Directory: opened, details: manifest.Genesis}
+	if height, err := store.LoadRecordedHeight(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
+		source.end, source.hasHeightFile = recordedEnd{height, err}, true
 	}
-	return &sourceDirectory{opened, manifest.Genesis, logTail}, nil
+	return source, nil
 }
 
 // readFirstBlock starts s.blocks as the chain with the given identity.
@@ -123,10 +126,10 @@ func (s *restoreSource) readFirstBlock(ctx context.Context, chainID ledger.Chain
 		sources = append(sources, &archiveSource{Store: source, chainID: chainID})
 	}
 	if s.mirror != nil {
-		sources = append(sources, &chainSource{Chain: s.mirror.Chain, name: "mirror " + s.mirror.Path, logTail: s.mirror.logTail})
+		sources = append(sources, &chainSource{Chain: s.mirror.Chain, name: "mirror " + s.mirror.Path, end: s.mirror.end})
 	}
 	if s.backup != nil {
-		sources = append(sources, &chainSource{Chain: s.backup.Chain, name: "backup " + s.backup.Path, isBackup: true, logTail: s.backup.logTail})
+		sources = append(sources, &chainSource{Chain: s.backup.Chain, name: "backup " + s.backup.Path, isBackup: true, end: s.backup.end})
 	}
 	s.chainID, s.firstKey, s.blocks = chainID, firstKey, newBlockMerger(chainID, firstKey, sources, s.reportDamage)
 	s.blocks.prefersLaterEpoch = s.options.AbandonsLostBlocks
@@ -143,11 +146,11 @@ func (s *restoreSource) reportDamage(err error) {
 	s.logger.Warn("a source is damaged, and the restore uses another copy", "error", err)
 }
 
-// reportUnclosedLogs names each directory that may have held blocks above the restored head.
-func (s *restoreSource) reportUnclosedLogs() {
+// reportUnrecordedEnds names each directory that may have held blocks above the restored head.
+func (s *restoreSource) reportUnrecordedEnds() {
 	for _, directory := range s.listDirectories() {
-		if lastHeight, err := directory.Chain.LoadHeadHeight(); err == nil && directory.logTail == store.LogTailUnclosed {
-			s.logger.Warn("a source's log was not closed: either its process was killed, or the log has lost its end and the source had later blocks",
+		if lastHeight, err := directory.Chain.LoadHeadHeight(); err == nil && !directory.hasHeightFile {
+			s.logger.Warn("a source has no chain/height, which earlier releases did not write, so the restore cannot check that its log is complete",
 				"directory", directory.Path, "last_height", lastHeight,
 				"restored_height", s.blocks.head.Height, "restored_time", time.UnixMilli(int64(s.blocks.head.TimestampMs)).UTC())
 		}

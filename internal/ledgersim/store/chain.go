@@ -35,7 +35,9 @@ const (
 // authority. It is safe for concurrent use with one writer.
 type Chain struct {
 	database *pebble.DB
-	pruning  atomic.Pointer[pruning]
+	// heightFile is nil in a read-only Chain.
+	heightFile *heightFile
+	pruning    atomic.Pointer[pruning]
 	// pruningMutex serializes the changes of pruning. It lets Prune run beside the writer.
 	pruningMutex sync.Mutex
 	// updateMutex is held during SaveUpdate. It guards savedAuthorities, which is nil except during deleteUnusedAuthorities.
@@ -57,6 +59,12 @@ func OpenChain(fileSystem vfs.FS, directory string, onCorruption func(error)) (*
 	pruned, err := loadPruning(database)
 	if err := errors.Join(err, chain.discardImport(), chain.migrateSnapshot()); err != nil {
 		return nil, errors.Join(err, database.Close())
+	}
+	if chain.heightFile, err = openHeightFile(fileSystem, directory); err == nil {
+		err = chain.recordHead()
+	}
+	if err != nil {
+		return nil, errors.Join(err, chain.Close())
 	}
 	chain.pruning.Store(pruned)
 	return chain, nil
@@ -96,7 +104,7 @@ func verifyChainManifest(fileSystem vfs.FS, directory string) error {
 func (c *Chain) Flush() error { return c.database.Flush() }
 
 // Close releases the database.
-func (c *Chain) Close() error { return c.database.Close() }
+func (c *Chain) Close() error { return errors.Join(c.heightFile.Close(), c.database.Close()) }
 
 // Update is one atomic change of a Chain. Every part is optional. The branch must end above the stored head,
 // so that it overwrites every block that it replaces. The competing branch is not stored.
@@ -132,6 +140,9 @@ func (c *Chain) SaveUpdate(update Update) error {
 	}
 	if err == nil {
 		err = batch.Commit(pebble.Sync)
+	}
+	if err == nil && len(update.Branch) > 0 {
+		err = c.heightFile.raiseHeight(update.Branch[len(update.Branch)-1].Height)
 	}
 	if err != nil {
 		return fmt.Errorf("save the chain: %w", err)

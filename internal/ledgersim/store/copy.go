@@ -147,7 +147,7 @@ func (c *Chain) Import(input io.Reader) error {
 	if err := c.importRecords(input, headHeight, position, heights); err != nil {
 		return errors.Join(fmt.Errorf("import a chain: %w", err), c.discardImport())
 	}
-	return nil
+	return c.recordHead()
 }
 
 // importRecords stores the records above headHeight as they arrive, because a chain exceeds the memory.

@@ -182,7 +182,10 @@ func (c *Chain) SkipTo(tip []*ledgersim.Block) error {
 			return err
 		}
 	}
-	return c.commitPruning(batch, pruning{FirstHeight: tip[0].Height, FirstHeaderHeight: tip[0].Height})
+	if err := c.commitPruning(batch, pruning{FirstHeight: tip[0].Height, FirstHeaderHeight: tip[0].Height}); err != nil {
+		return err
+	}
+	return c.recordHead()
 }
 
 // SaveEarlierHeaders stores signed headers, oldest first, that end just below GetFirstHeaderHeight. It refuses them unless
