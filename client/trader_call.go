@@ -128,6 +128,9 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 		return nil, t.requestSignature(ctx, request)
 	}
 	if t.wallet != nil {
+		if request.Operations, err = t.markWalletRecipient(ctx, request.Operations, options.recipient); err != nil {
+			return nil, err
+		}
 		if slices.ContainsFunc(request.Operations, needsEVMTransaction) {
 			t.sender.update(func() { t.sender.failSupersededCalls(options.registration, t.findOrderMarket) })
 			return t.executeWithWallet(ctx, request.Operations, options)

@@ -103,28 +103,29 @@ func (t *Trader) findRecipient(operation ledger.Operation) (recipient ledger.Add
 	transfer := operation.Transfer
 	if transfer == nil {
 		decoded, _ := protocol.DecodeOperation(operation.Data)
-		return getPayee(decoded), false, nil
+		return protocol.GetPayee(decoded), false, nil
 	}
 	coin, isListed := t.network.Catalog.FindCoin(transfer.Coin)
 	if !isListed || transfer.To != t.network.CustodyAddress {
 		return transfer.To, false, nil
 	}
 	memo, err := t.parseDepositMemo(coin, transfer.Memo)
-	return cmp.Or(getPayee(memo.Operation), memo.Beneficiary), true, err
+	return cmp.Or(protocol.GetPayee(memo.Operation), memo.Beneficiary), true, err
 }
 
-// getPayee returns the zero address unless operation is a withdrawal, a transfer of tokens or a vote to list a new token.
-func getPayee(operation protocol.Operation) ledger.Address {
-	switch operation := operation.(type) {
-	case protocol.Withdraw:
-		return operation.To
-	case protocol.TransferToken:
-		return operation.To
-	case protocol.ListingVote:
-		return operation.Token.Issuer
-	default:
-		return ledger.Address{}
+// markWalletRecipient returns operations, in which each payment to named has protocol.Conditions.NamesWallet if the rules require it.
+func (t *Trader) markWalletRecipient(ctx context.Context, operations []ledger.Operation, named ledger.Recipient) ([]ledger.Operation, error) {
+	if wallet, isWallet := named.(ledger.WalletAddress); !isWallet || wallet.GetAddress() == t.Address() {
+		return operations, nil
 	}
+	if !t.sender.acceptsConditions() { // A Trader that sends only EVM transactions has no stream that reports an activation.
+		network, err := t.getRetryingClient().GetNetwork(ctx)
+		if err != nil {
+			return nil, err
+		}
+		t.sender.rulesVersion.Observe(getRulesVersion(network), network.Stale)
+	}
+	return protocol.Conditions{NamesWallet: t.sender.acceptsConditions()}.Attach(operations), nil
 }
 
 // checkRequestRecipients keeps a Sender on an EVM chain from paying another account, unless request.recipient names it as a wallet.
@@ -132,7 +133,7 @@ func checkRequestRecipients(request Request) error {
 	wallet, _ := request.recipient.(ledger.WalletAddress)
 	for _, operation := range request.Operations {
 		decoded, _ := protocol.DecodeOperation(operation.Data)
-		if payee := getPayee(decoded); !payee.IsZero() && payee != request.Key.Address() && payee != wallet.GetAddress() {
+		if payee := protocol.GetPayee(decoded); !payee.IsZero() && payee != request.Key.Address() && payee != wallet.GetAddress() {
 			return ErrWalletAddressRequired
 		}
 	}

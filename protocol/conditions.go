@@ -23,6 +23,7 @@ const (
 	flagExchangeID = 1 << iota
 	flagPlacementDeadline
 	flagNeedsSwitch
+	flagNamesWallet
 	conditionFlagsEnd
 )
 
@@ -46,6 +47,9 @@ type Conditions struct {
 	PlacementDeadline Deadline
 	// NeedsSwitch allows a placement only while the account's dead-man switch is set.
 	NeedsSwitch bool
+	// NamesWallet states that the sender was given the result of GetPayee as an EVM wallet's address. Its 20 bytes could also be
+	// those of an Ed25519 key, for which no EVM key can spend.
+	NamesWallet bool
 }
 
 // NewPlacementDeadline returns the default Conditions.PlacementDeadline of an operation that is signed at the Unix time nowMs,
@@ -83,6 +87,20 @@ func CanPlaceOrder(operation Operation) bool {
 	}
 }
 
+// GetPayee returns the zero address unless operation is a withdrawal, a transfer of tokens or a vote to list a new token.
+func GetPayee(operation Operation) ledger.Address {
+	switch operation := operation.(type) {
+	case Withdraw:
+		return operation.To
+	case TransferToken:
+		return operation.To
+	case ListingVote:
+		return operation.Token.Issuer
+	default:
+		return ledger.Address{}
+	}
+}
+
 // NeedsExchangeID reports whether ExchangeIDRequired applies to operation, which is one of a transaction's operations. A no-op
 // and the cancels of a key rotation are meant for every exchange.
 func NeedsExchangeID(operation Operation, operations []ledger.Operation) bool {
@@ -102,8 +120,9 @@ func (c Conditions) EncodeOperation(operation Operation) []byte {
 	if _, isNoOp := operation.(NoOp); isNoOp {
 		c = Conditions{}
 	} else if !CanPlaceOrder(operation) {
-		c = Conditions{ExchangeID: c.ExchangeID}
+		c.PlacementDeadline, c.NeedsSwitch = Deadline{}, false
 	}
+	c.NamesWallet = c.NamesWallet && !GetPayee(operation).IsZero()
 	return c.appendTo(EncodeOperation(operation))
 }
 
@@ -153,12 +172,16 @@ func (c Conditions) appendTo(buffer []byte) []byte {
 	if c.NeedsSwitch {
 		buffer[flagsIndex] |= flagNeedsSwitch
 	}
+	if c.NamesWallet {
+		buffer[flagsIndex] |= flagNamesWallet
+	}
 	return buffer
 }
 
 func readConditions(reader *codec.Reader, operation Operation) (conditions Conditions) {
 	flags := reader.ReadUint8()
-	if flags == 0 || flags >= conditionFlagsEnd || (flags != flagExchangeID && !CanPlaceOrder(operation)) {
+	if flags == 0 || flags >= conditionFlagsEnd || (flags&(flagPlacementDeadline|flagNeedsSwitch) != 0 && !CanPlaceOrder(operation)) ||
+		(flags&flagNamesWallet != 0 && GetPayee(operation).IsZero()) {
 		reader.Failf("the operation is followed by the byte %d, which names no conditions that it takes", flags)
 	}
 	if flags&flagExchangeID != 0 {
@@ -169,6 +192,6 @@ func readConditions(reader *codec.Reader, operation Operation) (conditions Condi
 	if flags&flagPlacementDeadline != 0 {
 		conditions.PlacementDeadline = readDeadline(reader)
 	}
-	conditions.NeedsSwitch = flags&flagNeedsSwitch != 0
+	conditions.NeedsSwitch, conditions.NamesWallet = flags&flagNeedsSwitch != 0, flags&flagNamesWallet != 0
 	return conditions
 }

@@ -48,6 +48,7 @@ func TestInvalidConditionsAreMalformed(t *testing.T) {
 	for _, payload := range [][]byte{
 		slices.Concat(order, []byte{0}), slices.Concat(order, []byte{8}), slices.Concat(order, []byte{4, 4}), slices.Concat(order, []byte{1, 1}),
 		slices.Concat(order, []byte{1}, make([]byte, 8)), slices.Concat(order, []byte{2, 0, 1}), slices.Concat(cancel, []byte{4}), slices.Concat(cancel, []byte{2, 1, 1}),
+		slices.Concat(protocol.EncodeOperation(protocol.Withdraw{To: ledger.Address{1}}), []byte{16}),
 	} {
 		if operation, err := protocol.DecodeOperation(payload); err == nil {
 			t.Errorf("payload %x decodes to %+v", payload, operation)

@@ -124,11 +124,13 @@ type Rules struct {
 
 	// HasConditions: an operation may have Conditions.
 	HasConditions bool
+	// RequiresWalletRecipients: on an EVM chain, an operation pays another account than its sender only with Conditions.NamesWallet.
+	RequiresWalletRecipients bool
 	// RelaysDepositRefundsUnpaid: the trading fees pay no WithdrawalFee for the refund of a deposit. Anyone can cause one for less
 	// gas than that fee covers, and relay it.
 	RelaysDepositRefundsUnpaid bool
-	// DerivesWithReserves: on an EVM chain, each seat has a reserve in a height's budgets. A deriver knows no vote, so only the
-	// rules of the genesis count.
+	// DerivesWithReserves: on an EVM chain, each seat has a reserve in a height's budgets, and a sender's remainders below one
+	// base unit add up. A deriver knows no vote, so only the rules of the genesis count.
 	DerivesWithReserves bool
 	// FillsPacedBatches: paced refunds take the slots that other transfers do not need.
 	FillsPacedBatches bool
@@ -242,6 +244,7 @@ func newRulesV6() Rules {
 	rules := newRulesV5()
 	rules.ParameterCount = ExchangeIDRequired + 1
 	rules.HasConditions = true
+	rules.RequiresWalletRecipients = true
 	rules.RelaysDepositRefundsUnpaid = true
 	rules.DerivesWithReserves = true
 	rules.FillsPacedBatches = true

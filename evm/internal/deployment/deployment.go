@@ -17,7 +17,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// FormatVersion is the newest value of Deployment.Version. Version 2 derives blocks with a reserve for each seat.
+// FormatVersion is the newest value of Deployment.Version. Version 2 derives blocks with a reserve for each seat, and carries remainders.
 const FormatVersion = 2
 
 // SelectVersion returns the Deployment.Version of the exchange with genesis, which never changes.
@@ -74,6 +74,9 @@ func (c *Coin) ConvertAmount(amount *big.Int) uint64 {
 
 // HasReserves reports whether each seat has a reserve in the budgets of a height.
 func (d *Deployment) HasReserves() bool { return d.Version >= 2 }
+
+// CarriesRemainders reports whether the parts of a sender's deposits below one base unit of the ledger add up.
+func (d *Deployment) CarriesRemainders() bool { return d.Version >= 2 }
 
 // GetChainID returns the id of the derived ledger.
 func (d *Deployment) GetChainID() ledger.ChainID {

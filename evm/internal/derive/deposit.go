@@ -2,6 +2,7 @@ package derive
 
 import (
 	"math"
+	"math/big"
 	"slices"
 	"unicode/utf8"
 
@@ -37,13 +38,28 @@ func decodeIncomingTransfer(deployed *deployment.Deployment, entry *types.Log) (
 func (b *builder) applyDeposit(coinIndex int, transfer contracts.Transfer) {
 	b.lastDeposit = nil
 	coin, sender := &b.Coins[coinIndex], ledger.Address(transfer.From)
-	amount := min(coin.ConvertAmount(transfer.Amount), math.MaxUint64-b.tip.Balances[coinIndex])
-	if amount == 0 || !b.isWallet(sender) || !reserveBudget(&b.depositCount, 1, depositCountMax) {
+	if !b.isWallet(sender) {
+		return
+	}
+	amount := min(coin.ConvertAmount(b.carryRemainder(sender, coinIndex, transfer.Amount)), math.MaxUint64-b.tip.Balances[coinIndex])
+	if amount == 0 || !reserveBudget(&b.depositCount, 1, depositCountMax) {
 		return
 	}
 	b.tip.Balances[coinIndex] += amount
 	b.lastDeposit = &deposit{transfer, coin.Token, &ledger.Transfer{To: b.custody, Coin: coin.Symbol, Amount: amount}}
 	b.includeTransaction(b.newWalletTransaction(sender, ledger.Operation{Transfer: b.lastDeposit.derived}))
+}
+
+// carryRemainder returns amount plus the remainder of sender's earlier deposits, and stores the new remainder. A deposit of whole base
+// units converts as without it, so a client can derive its transaction from the log alone.
+func (b *builder) carryRemainder(sender ledger.Address, coinIndex int, amount *big.Int) *big.Int {
+	scale := new(big.Int).SetUint64(b.Coins[coinIndex].Scale)
+	if !b.CarriesRemainders() || new(big.Int).Mod(amount, scale).Sign() == 0 {
+		return amount
+	}
+	sum := new(big.Int).Add(amount, new(big.Int).SetUint64(b.tables.GetRemainder(sender, coinIndex)))
+	b.tables.SetRemainder(sender, coinIndex, new(big.Int).Mod(sum, scale).Uint64())
+	return sum
 }
 
 // applyMemo changes only a deposit that the memo's sender has made with the same call. A memo is a command of its

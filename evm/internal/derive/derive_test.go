@@ -32,10 +32,12 @@ type chain struct {
 	tip         derive.Tip
 	sequences   map[derive.Lane]uint64
 	substitutes map[ledger.Address]ledger.PublicKey
+	remainders  [2]map[ledger.Address]uint64
 }
 
 func newChain(t testing.TB) *chain {
 	c := &chain{LogFactory: evmtest.NewLogFactory(), t: t, sequences: map[derive.Lane]uint64{}, substitutes: map[ledger.Address]ledger.PublicKey{}}
+	c.remainders = [2]map[ledger.Address]uint64{{}, {}}
 	_, c.tip = derive.NewStart(c.Deployment)
 	return c
 }
@@ -44,6 +46,14 @@ func (c *chain) GetSequence(lane derive.Lane) uint64                      { retu
 func (c *chain) SetSequence(lane derive.Lane, sequence uint64)            { c.sequences[lane] = sequence }
 func (c *chain) GetSubstitute(owner ledger.Address) ledger.PublicKey      { return c.substitutes[owner] }
 func (c *chain) SetSubstitute(owner ledger.Address, key ledger.PublicKey) { c.substitutes[owner] = key }
+
+func (c *chain) GetRemainder(sender ledger.Address, coinIndex int) uint64 {
+	return c.remainders[coinIndex][sender]
+}
+
+func (c *chain) SetRemainder(sender ledger.Address, coinIndex int, remainder uint64) {
+	c.remainders[coinIndex][sender] = remainder
+}
 
 func (c *chain) GetBlockHash(height uint64) (hash ledger.Hash) {
 	if height >= c.Start.Height && height <= c.tip.Height {
@@ -89,6 +99,7 @@ func listTransfers(transactions []ledger.IncludedTransaction) (transfers []ledge
 
 func TestOnlyATransferOfAListedCoinByAWalletIsADeposit(t *testing.T) {
 	c := newChain(t)
+	c.Version = 1 // It drops each remainder.
 	otherToken, otherRecipient, nonFungible := c.NewDepositLog(1, victim, big.NewInt(5)), c.NewDepositLog(1, victim, big.NewInt(5)), c.NewDepositLog(1, victim, big.NewInt(5))
 	otherToken.Address, otherRecipient.Topics[2], nonFungible.Topics = attacker, common.Hash{1}, append(nonFungible.Topics, common.Hash{})
 	forged := c.NewCustodyLog("OperationSent", victim, []byte{1})
@@ -101,6 +112,20 @@ func TestOnlyATransferOfAListedCoinByAWalletIsADeposit(t *testing.T) {
 	require.Equal(t, []uint64{11<<24 + 7, 11<<24 + 8}, []uint64{transactions[0].Sequence, transactions[1].Sequence})
 	require.Equal(t, 2, len(transactions))
 	require.Equal(t, [2]uint64{4, 0}, c.tip.Balances)
+}
+
+func TestRemaindersOfASendersDepositsAddUp(t *testing.T) {
+	c := newChain(t)
+	// One base unit of coin 0 is 1e9 units of its token.
+	for _, step := range []struct {
+		sender          common.Address
+		units, expected int64
+	}{{victim, 1.5e9, 1}, {attacker, 0.5e9, 0}, {victim, 2e9, 2}, {victim, 1.6e9, 2}, {victim, 0.9e9 - 1, 0}, {victim, 1, 1}, {attacker, 0.5e9, 1}} {
+		balance := c.tip.Balances[0]
+		transactions := c.deriveLogs(c.NewDepositLog(0, step.sender, big.NewInt(step.units)))
+		require.Equal(t, balance+uint64(step.expected), c.tip.Balances[0])
+		require.Equal(t, int(min(step.expected, 1)), len(transactions))
+	}
 }
 
 func TestCustodyBalanceNeverOverflows(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 
 func TestExpectedFailureRemaindersOfRawDepositsAddUp(t *testing.T) {
 	c := newChain(t)
+	c.Version = 1
 	// One base unit of coin 0 is 1e9 units of its token, so the two deposits are worth 3.
 	c.deriveLogs(c.NewDepositLog(0, victim, big.NewInt(1.5e9)), c.NewDepositLog(0, victim, big.NewInt(1.5e9)))
 	require.ExpectedFailure(t, "EVM-400", c.tip.Balances[0] == 2)

@@ -24,6 +24,9 @@ type Tables interface {
 	SetSequence(lane Lane, sequence uint64)
 	GetSubstitute(owner ledger.Address) ledger.PublicKey
 	SetSubstitute(owner ledger.Address, key ledger.PublicKey)
+	// GetRemainder returns the token's units that sender has deposited beyond whole base units of the ledger. It is below the coin's Scale.
+	GetRemainder(sender ledger.Address, coinIndex int) uint64
+	SetRemainder(sender ledger.Address, coinIndex int, remainder uint64)
 }
 
 // Tip is the rest of the state after one block.

@@ -29,9 +29,14 @@ type demo struct {
 	wallets []*wallet.Wallet
 }
 
+// EncodeOperation returns the payload of operation, whose payee must be a wallet.
+func (n *Network) EncodeOperation(operation protocol.Operation) []byte {
+	return protocol.Conditions{NamesWallet: n.Genesis.Parameters.GetRules().RequiresWalletRecipients}.EncodeOperation(operation)
+}
+
 // SendOperation has sender call the exchange.
 func (n *Network) SendOperation(ctx context.Context, sender *wallet.Wallet, operation protocol.Operation) error {
-	_, err := sender.SendCall(ctx, &n.Deployment.Custody, operationGas, contracts.Custody.EncodeCall("sendOperation", protocol.EncodeOperation(operation)))
+	_, err := sender.SendCall(ctx, &n.Deployment.Custody, operationGas, contracts.Custody.EncodeCall("sendOperation", n.EncodeOperation(operation)))
 	return err
 }
 

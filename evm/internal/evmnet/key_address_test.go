@@ -71,3 +71,14 @@ func (n *network) checkPaymentToWallet(t *testing.T) {
 	_, err = trader.Transfer(t.Context(), client.Funds{Amount: "1", Asset: "USD"}, keyfile.Generate().GetRecipient())
 	require.ErrorContains(t, err, "ledger.WalletAddress")
 }
+
+func TestWithdrawalToAnotherWalletIsPaid(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, t.TempDir())
+	n.runWhileStepping(map[string]func(*testing.T){"withdrawal": func(t *testing.T) {
+		trader, key := n.connectWallet(t, 1, n.Nodes()[0].URL, client.TraderOptions{}), ledger.NewEVMPrivateKey(ledger.Seed{2})
+		require.Value(trader.Deposit(t.Context(), client.Funds{Amount: "5", Asset: "USD"}, ""))
+		require.Value(trader.Withdraw(t.Context(), client.Funds{Amount: "2", Asset: "USD"}, key.GetRecipient(), ""))
+		require.Equal(t, 2*usd, n.loadUSD(t, common.Address(key.Address())))
+	}})
+}

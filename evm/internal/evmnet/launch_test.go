@@ -38,7 +38,7 @@ func (l *launch) getBalance(nodeIndex int, owner common.Address, asset protocol.
 // requestWithdrawal returns a new recipient of 10 USD, once a block has the trader's request.
 func (l *launch) requestWithdrawal(deployed *deployment.Deployment) common.Address {
 	recipient, first := evmtest.DeriveAddress("recipient", l.stepCount), l.geths[0]
-	request := protocol.EncodeOperation(protocol.Withdraw{Asset: usdAsset, Amount: 10 * usd, To: recipient})
+	request := protocol.Conditions{NamesWallet: true}.EncodeOperation(protocol.Withdraw{Asset: usdAsset, Amount: 10 * usd, To: recipient})
 	first.MineCall(first.NewWallet(2), deployed.Custody, contracts.Custody.EncodeCall("sendOperation", request))
 	first.MineEmptyBlocks(launchBlocksPerHeight) // No reorg reaches the request.
 	l.spreadChain(first)

@@ -87,7 +87,7 @@ func (n *network) includeWithdrawals(recipients []ledger.Address) (queries []pro
 	var inputs [][]byte
 	forwarder := n.deployForwarder()
 	for index, recipient := range recipients {
-		operations := protocol.WrapOperations(protocol.Withdraw{Asset: usdAsset, Amount: 2 * usd, To: recipient})
+		operations := []ledger.Operation{{Data: n.EncodeOperation(protocol.Withdraw{Asset: usdAsset, Amount: 2 * usd, To: recipient})}}
 		targets, inputs = append(targets, n.Deployment.Custody), append(inputs, contracts.Custody.EncodeCall("sendOperation", operations[0].Data))
 		derived := ledger.Transaction{Sender: ledger.Address(forwarder), Sequence: ledger.ComputeEVMSequence(n.getHeadRef().Height+1, uint64(index)), Operations: operations}
 		queries = append(queries, proof.Query{ID: derived.ComputeID(n.Genesis.ChainID)})

@@ -57,6 +57,8 @@ func (s *sender) Send(ctx context.Context, requests ...client.Request) (_ []*cli
 				err = errors.Join(err, s.ensureTradeKey(request.Key, s.relays[relayIndex]))
 				delegated := protocol.WrapOperations(protocol.Delegated{Account: owner, Operation: decoded})
 				orders[relayIndex] = append(orders[relayIndex], client.Request{Key: s.tradeKeys[owner], Lane: protocol.LaneData, Operations: delegated})
+			case protocol.TransferToken, protocol.ListingVote:
+				err = errors.Join(err, s.addOperation(request.Key, ledger.Operation{Data: s.EncodeOperation(decoded)}))
 			default:
 				err = errors.Join(err, s.addOperation(request.Key, operation))
 			}

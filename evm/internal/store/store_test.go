@@ -32,6 +32,7 @@ func drawInput(random *rand.Rand) derive.Input {
 	for range random.IntN(4) {
 		candidates := []*types.Log{
 			factory.NewDepositLog(1, depositor, big.NewInt(random.Int64N(100))),
+			factory.NewDepositLog(0, depositor, big.NewInt(random.Int64N(2e9))),
 			factory.NewBundleLog(evmtest.SignOperations(factory.GetChainID(), tradeKey, random.Uint64N(4), protocol.NoOp{Nonce: random.Uint64()})),
 			factory.NewSubstituteLog(evmtest.DeriveAddress("owner", random.IntN(4)), evmtest.NewSignerSet(random.IntN(4), 1).Keys[0].PublicKey()),
 			factory.NewBatchLog(random.Uint64(), ledger.Operation{Authority: evmtest.NewSignerSet(random.IntN(3), 2).Authority}),
@@ -49,11 +50,12 @@ type content struct {
 	Sequences   []uint64
 	Substitutes []ledger.PublicKey
 	Heights     []uint64
+	Remainder   uint64
 }
 
 func readContent(t *testing.T, chain *store.Store, ids []ledger.Hash) (result content) {
 	require.NoError(t, chain.Read(func(view *store.View) {
-		result.Head = view.Head
+		result.Head, result.Remainder = view.Head, view.GetRemainder(ledger.Address(depositor), 0)
 		for height := range view.Head.Height + 2 {
 			tip, _ := view.GetTip(height)
 			result.Tips, result.Blocks = append(result.Tips, tip), append(result.Blocks, view.GetBlock(height))

@@ -60,6 +60,10 @@ func (u *update) SetSubstitute(owner ledger.Address, key ledger.PublicKey) {
 	u.setValue(append([]byte{prefixSubstitute}, owner[:]...), key[:])
 }
 
+func (u *update) SetRemainder(sender ledger.Address, coinIndex int, remainder uint64) {
+	u.setValue(encodeRemainderKey(sender, coinIndex), binary.AppendUvarint(nil, remainder))
+}
+
 func (u *update) addBlock(block *ledger.Block, tip derive.Tip) {
 	chainID, encodedHeight := u.store.Deployment.GetChainID(), binary.AppendUvarint(nil, tip.Height)
 	u.setValue(encodeHeightKey(prefixBlock, tip.Height), block.Sign(chainID, u.store.producer))

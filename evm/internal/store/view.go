@@ -28,6 +28,7 @@ const (
 	prefixTransaction
 	prefixHead
 	prefixIdentity
+	prefixRemainder
 )
 
 func encodeHeightKey(prefix byte, height uint64) []byte {
@@ -36,6 +37,10 @@ func encodeHeightKey(prefix byte, height uint64) []byte {
 
 func encodeLaneKey(lane derive.Lane) []byte {
 	return append([]byte{prefixSequence, lane.Index}, lane.Address[:]...)
+}
+
+func encodeRemainderKey(sender ledger.Address, coinIndex int) []byte {
+	return append([]byte{prefixRemainder, byte(coinIndex)}, sender[:]...)
 }
 
 // decodeNumber returns 0 for an absent value.
@@ -107,6 +112,11 @@ func (v *View) GetSequence(lane derive.Lane) uint64 {
 func (v *View) GetSubstitute(owner ledger.Address) (key ledger.PublicKey) {
 	copy(key[:], v.getValue(append([]byte{prefixSubstitute}, owner[:]...)))
 	return key
+}
+
+// GetRemainder implements derive.Tables.
+func (v *View) GetRemainder(sender ledger.Address, coinIndex int) uint64 {
+	return decodeNumber(v.getValue(encodeRemainderKey(sender, coinIndex)))
 }
 
 // FindTransaction returns the height of the block that includes the transaction with id, or 0.

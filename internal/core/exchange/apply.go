@@ -228,6 +228,8 @@ func (x *executor) applyInstruction(current *instruction) {
 		reason = protocol.ReasonWrongExchange
 	case x.closingStage == registry.StageClosed && !IsAllowedAfterClosing(operation):
 		reason = protocol.ReasonVenueClosed
+	case !x.hasValidPayeeForm(operation):
+		reason = protocol.ReasonInvalidRecipient
 	default:
 		reason = x.applyOperation(operation)
 	}

@@ -12,6 +12,16 @@ func (x *executor) isForThisExchange(operation protocol.Operation) bool {
 		!protocol.NeedsExchangeID(operation, x.events.Source.Transactions[x.cause.TransactionIndex].Operations)
 }
 
+// hasValidPayeeForm reports whether the account that operation pays was given in a form for which a key can spend on this ledger.
+// The command of a deposit's memo needs no such check, because the deriver accepts only the 0x form there.
+func (x *executor) hasValidPayeeForm(operation protocol.Operation) bool {
+	if x.conditions.NamesWallet {
+		return x.chainID.IsEVM()
+	}
+	payee := protocol.GetPayee(operation)
+	return payee.IsZero() || payee == x.sender.owner || !x.rules.RequiresWalletRecipients || !x.chainID.IsEVM()
+}
+
 // checkPlacementConditions returns why x.conditions let the sender place no order now, or ReasonNone.
 func (x *executor) checkPlacementConditions() protocol.Reason {
 	if reason := x.conditions.ValidateTime(x.timestampMs); reason != protocol.ReasonNone {

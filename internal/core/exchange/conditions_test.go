@@ -89,3 +89,34 @@ func TestConditionsAreMalformedBeforeVersion6(t *testing.T) {
 	require.Equal(t, []protocol.Reason{protocol.ReasonMalformedOperation}, listRejectionReasons(block))
 	require.Equal(t, 0, len(block.RelayCharges)) // Release 699c950e cannot read the account.
 }
+
+func TestEVMChainPaysAnotherAccountOnlyIfItIsNamedAsAWallet(t *testing.T) {
+	const invalid = protocol.ReasonInvalidRecipient
+	owner, other := replaytest.TraderAddress(0), replaytest.TraderAddress(1)
+	for name, test := range map[string]struct {
+		isEVM, namesWallet bool
+		rulesVersion       uint64
+		expected           []protocol.Reason
+	}{
+		"plain bytes":      {true, false, 6, []protocol.Reason{invalid, invalid}},
+		"wallet":           {true, true, 6, nil},
+		"earlier rules":    {true, false, 5, nil},
+		"simulated ledger": {false, true, 6, []protocol.Reason{invalid, invalid}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			genesis := newFundedGenesis(1, replaytest.TraderAddress)
+			if genesis.Parameters[protocol.RulesVersion] = test.rulesVersion; test.isEVM {
+				replaytest.ConvertToEVM(genesis)
+			}
+			n := newTestNetwork(t, genesis)
+			block := n.applyBlock(n.NewOperations(owner, protocol.Withdraw{Amount: unit, To: owner}),
+				n.newConditionalOperations(owner, protocol.Conditions{NamesWallet: test.namesWallet},
+					protocol.Withdraw{Amount: unit, To: other}, protocol.TransferToken{Asset: replaytest.KAL, Amount: unit, To: other}),
+				n.NewTransaction(owner, ledger.Operation{Transfer: &ledger.Transfer{
+					To: genesis.Custody.Address, Coin: "USD", Amount: unit, Memo: "withdraw 1 USD to " + other.String(),
+				}}))
+			require.Equal(t, test.expected, listRejectionReasons(block))
+			require.Equal(t, 3-len(test.expected)/2, len(block.Queued))
+		})
+	}
+}

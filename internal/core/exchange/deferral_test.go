@@ -31,7 +31,8 @@ func newDeferralNetwork(t *testing.T, queueMax uint64) *deferralNetwork {
 }
 
 func (n *deferralNetwork) newWithdrawal(ownerIndex, recipientIndex int, coin protocol.AssetID, amount uint64) ledger.IncludedTransaction {
-	return n.NewOperations(newNumberedAddress(ownerIndex), protocol.Withdraw{Asset: coin, Amount: amount * unit, To: newNumberedAddress(recipientIndex)})
+	return n.newConditionalOperations(newNumberedAddress(ownerIndex), protocol.Conditions{NamesWallet: true},
+		protocol.Withdraw{Asset: coin, Amount: amount * unit, To: newNumberedAddress(recipientIndex)})
 }
 
 func (n *deferralNetwork) newClaim(recipientIndex int) ledger.IncludedTransaction {

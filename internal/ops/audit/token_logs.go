@@ -120,6 +120,13 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 type loggedSum struct {
 	amount   uint64
 	logCount int
+	// remainder is the token's units beyond amount, if the deriver carries them.
+	remainder uint64
+}
+
+// matchesAmount allows one more base unit beside a remainder, which the sender's remainder of an earlier height can complete.
+func (s loggedSum) matchesAmount(amount uint64) bool {
+	return amount == s.amount || (s.remainder > 0 && amount == s.amount+1)
 }
 
 type loggedTransfers map[tokenTransfer]loggedSum
@@ -140,7 +147,7 @@ func (c *tokenLogCheck) readLogs(ctx context.Context, logged loggedTransfers, fi
 	return nil
 }
 
-// addLog omits a mint, a transfer from custody to itself and a remainder below one base unit, none of which is a deposit.
+// addLog omits a mint, a transfer from custody to itself and a remainder that the deriver drops, none of which is a deposit.
 func (c *tokenLogCheck) addLog(logged loggedTransfers, coin ledger.EVMCoin, entry evmrpc.Log) {
 	if len(entry.Topics) != 3 {
 		return
@@ -150,15 +157,19 @@ func (c *tokenLogCheck) addLog(logged loggedTransfers, coin ledger.EVMCoin, entr
 	if recipient == c.genesis.Custody.Address {
 		transfer.Wallet, transfer.IsDeposit = sender, true
 	}
-	amount := new(big.Int).Div(new(big.Int).SetBytes(entry.Data), new(big.Int).SetUint64(coin.Scale))
-	if sender != recipient && !sender.IsZero() && amount.Sign() > 0 {
-		logged[transfer] = loggedSum{logged[transfer].amount + amount.Uint64(), logged[transfer].logCount + 1}
+	sum, units := logged[transfer], new(big.Int).SetBytes(entry.Data)
+	amount, remainder := units.DivMod(units.Add(units, new(big.Int).SetUint64(sum.remainder)), new(big.Int).SetUint64(coin.Scale), new(big.Int))
+	if !transfer.IsDeposit || !c.genesis.Parameters.GetRules().DerivesWithReserves {
+		remainder.SetUint64(0)
+	}
+	if sender != recipient && !sender.IsZero() && (amount.Sign() > 0 || remainder.Sign() > 0) {
+		logged[transfer] = loggedSum{sum.amount + amount.Uint64(), sum.logCount + 1, remainder.Uint64()}
 	}
 }
 
 func (c *tokenLogCheck) listDifferences(logged loggedTransfers) []tokenTransfer {
 	transfers := slices.AppendSeq(slices.Collect(maps.Keys(logged)), maps.Keys(c.tokenTransfers))
-	transfers = slices.DeleteFunc(transfers, func(transfer tokenTransfer) bool { return c.tokenTransfers[transfer] == logged[transfer].amount })
+	transfers = slices.DeleteFunc(transfers, func(transfer tokenTransfer) bool { return logged[transfer].matchesAmount(c.tokenTransfers[transfer]) })
 	slices.SortFunc(transfers, func(a, b tokenTransfer) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 	return slices.Compact(transfers)
 }

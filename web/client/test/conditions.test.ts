@@ -1,8 +1,10 @@
 import { hex } from "@scure/base";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { outrunsClock } from "../src/delivery/condition-policy.js";
+import { ConditionPolicy, outrunsClock } from "../src/delivery/condition-policy.js";
 import { decodeRecord } from "../src/delivery/record.js";
+import { Submission } from "../src/delivery/submission.js";
 import { buildOrder, encodeOperation, type Operation, type SubmissionRecord } from "../src/index.js";
+import type { Trust } from "../src/node/trust.js";
 import { appendConditions, computeExchangeId, type Conditions } from "../src/protocol/conditions.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, CUSTODY_ADDRESS, startFakeNode } from "./fake-node.js";
@@ -78,4 +80,28 @@ test("only an EVM devnet with blocks under a second outruns the clock", () => {
     outrunsClock(`eip155-${chainNumber}-${"c".repeat(40)}`, intervalMs);
   expect([0, 250, 999, 1000].map((intervalMs) => check(1337, intervalMs))).toEqual([false, true, true, false]);
   expect([check(80002, 250), check(13370, 250), outrunsClock()]).toEqual([false, false, false]);
+});
+
+test("on an EVM chain, a payment to another account names a wallet from rules version 6", async () => {
+  const [account, other, custodyAddress] = ["1", "2", "3"].map((digit) => `0x${digit.repeat(40)}`) as [
+    string,
+    string,
+    string,
+  ];
+  const readSuffix = async (version: number, to: string): Promise<number[]> => {
+    const trust = { reportedRules: { version }, getHead: () => undefined, getTimeMs: () => NOW_MS } as unknown as Trust;
+    const payload = encodeOperation({ kind: "withdraw", asset: 0, amount: 1n, to, memo: "" });
+    const policy = new ConditionPolicy({ getNetwork: vi.fn() }, trust, account);
+    let suffix: number[] = [];
+    await policy.sendOperations(
+      [{ kind: "data", payload }],
+      { custodyAddress, callTimeMs: 0, callHeight: 0 },
+      ([sent]) => {
+        if (sent?.kind === "data") suffix = [...sent.payload.subarray(payload.length)];
+        return Promise.resolve(new Submission({} as SubmissionRecord));
+      },
+    );
+    return suffix;
+  };
+  expect([await readSuffix(6, other), await readSuffix(6, account), await readSuffix(5, other)]).toEqual([[8], [], []]);
 });

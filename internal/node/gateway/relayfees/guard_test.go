@@ -182,7 +182,8 @@ func (f *fixture) submitTogether(operations ...protocol.Operation) ledger.Submit
 func TestOnlySeatsHaveAnAllowanceOfTheirOwn(t *testing.T) {
 	f, seatOwner := newFixture(100_000_000), replaytest.OwnerKey(0).Address()
 	candidate, bondMin := ledger.Address{0xcc}, f.chain.State().Signers().Parameters()[protocol.BondMin]
-	f.applyBlock(f.NewOperations(owner, protocol.TransferToken{Asset: replaytest.KAL, Amount: bondMin, To: candidate}), f.NewOperations(candidate, protocol.Bond{Amount: bondMin}))
+	transfer := protocol.Conditions{NamesWallet: true}.EncodeOperation(protocol.TransferToken{Asset: replaytest.KAL, Amount: bondMin, To: candidate})
+	f.applyBlock(f.NewTransaction(owner, ledger.Operation{Data: transfer}), f.NewOperations(candidate, protocol.Bond{Amount: bondMin}))
 	require.Equal(t, true, f.chain.State().Signers().IsOperatorAddress(candidate))
 	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(candidate, protocol.CancelOrder{ID: 9}, 1000))
 	for range 2 {

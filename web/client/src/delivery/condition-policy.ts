@@ -1,7 +1,7 @@
 // Gives a client's operations the conditions of rules version 6: each names its exchange, and an order executes soon
 // after its signature or never, and never without the dead-man switch that was meant to cover it.
 
-import { formatAddress, parseAddress } from "../ledger/address.js";
+import { formatAddress, isEvmAddress, parseAddress } from "../ledger/address.js";
 import type { LedgerTransaction } from "../ledger/transaction.js";
 import type { NodeApi } from "../node/api.js";
 import { waitWithTimeout } from "../node/retry.js";
@@ -14,14 +14,14 @@ import type { Submission } from "./submission.js";
 
 /** While the rules lack conditions, a call reads them again once the last read is this old. */
 const RULES_AGE_MS_MAX = 30_000;
-/** An order waits this long for that read. No other call waits. */
+/** An order and a payment to another wallet wait this long for that read. No other call waits. */
 const RULES_WAIT_MS = 1000;
 /** Without a signed header the interval is a node's word, which must not lengthen a deadline without a bound. */
 const REPORTED_INTERVAL_MS_MAX = 15_000;
 /** The chain id of `kaldera devnet --evm` starts with it. */
 const DEVNET_CHAIN_ID_PREFIX = "eip155-1337-";
 /** These rejections show that the client may be wrong about the rules. */
-const RULES_REASONS = ["malformed_operation", "wrong_exchange"];
+const RULES_REASONS = ["malformed_operation", "wrong_exchange", "invalid_recipient"];
 
 type Operations = LedgerTransaction["operations"];
 
@@ -47,6 +47,7 @@ export class ConditionPolicy {
   /** By account in the kal form, the requests that may decide its switch, in the order in which they were sent. */
   readonly #switchRequests = new Map<string, SwitchRequest[]>();
   readonly #account: string;
+  readonly #isEvm: boolean;
   #readTimeMs = -Infinity;
   #read: Promise<unknown> | undefined;
 
@@ -56,16 +57,16 @@ export class ConditionPolicy {
     account: string,
   ) {
     this.#account = formatAddress(parseAddress(account));
+    this.#isEvm = isEvmAddress(account);
   }
 
   /** Notices the activation of conditions. Call it for each call, before its turn to be signed. */
   async refreshRules(operations: Operations): Promise<void> {
     const readTimeMs = Math.max(this.#readTimeMs, this.trust.reportedRules.timeMs);
     if (!this.#hasConditions() && performance.now() - readTimeMs >= RULES_AGE_MS_MAX) this.#readRules();
-    if (
-      this.#read &&
-      operations.some((entry) => entry.kind === "data" && canPlaceOrder(summarizeOperation(entry.payload)))
-    ) {
+    if (!this.#read) return;
+    const summaries = operations.flatMap((entry) => (entry.kind === "data" ? [summarizeOperation(entry.payload)] : []));
+    if (summaries.some((summary) => canPlaceOrder(summary) || this.#paysOtherWallet(summary))) {
       await waitWithTimeout(this.#read, RULES_WAIT_MS);
     }
   }
@@ -84,14 +85,13 @@ export class ConditionPolicy {
     const requests: SwitchRequest[] = [];
     const conditional = operations.map((operation, operationIndex): Operations[number] => {
       if (operation.kind !== "data") return operation;
-      const { account = this.#account, switchEnd: end } = summarizeOperation(operation.payload);
+      const summary = summarizeOperation(operation.payload);
+      const { account = this.#account, switchEnd: end } = summary;
       if (end) requests.push(this.#addSwitchRequest(account, { end, operationIndex }));
       if (!this.#hasConditions()) return operation;
       const needsSwitch = followsClock && this.#isSwitchRunning(account, callTimeMs, callHeight);
-      return {
-        kind: "data",
-        payload: appendConditions(operation.payload, { exchangeId, placementDeadline, needsSwitch }),
-      };
+      const conditions = { exchangeId, placementDeadline, needsSwitch, namesWallet: this.#paysOtherWallet(summary) };
+      return { kind: "data", payload: appendConditions(operation.payload, conditions) };
     });
     try {
       const submission = await send(conditional);
@@ -102,6 +102,11 @@ export class ConditionPolicy {
       for (const request of requests) request.isUnsent = true;
       throw error;
     }
+  }
+
+  /** On an EVM chain, validateRecipientForm has required the 0x form of every recipient. */
+  #paysOtherWallet({ to }: OperationSummary): boolean {
+    return this.#isEvm && to !== undefined && to !== this.#account;
   }
 
   #hasConditions(): boolean {

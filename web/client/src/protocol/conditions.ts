@@ -9,7 +9,7 @@ import { type Deadline, type OperationSummary, summarizeOperation } from "./oper
 export const CONDITIONS_RULES_VERSION = 6;
 
 const EXCHANGE_ID_BYTES = 8;
-const [FLAG_EXCHANGE_ID, FLAG_PLACEMENT_DEADLINE, FLAG_NEEDS_SWITCH] = [1, 2, 4];
+const [FLAG_EXCHANGE_ID, FLAG_PLACEMENT_DEADLINE, FLAG_NEEDS_SWITCH, FLAG_NAMES_WALLET] = [1, 2, 4, 8];
 /** A placement outlasts a failover of the ledger and a fork. */
 const PLACEMENT_DURATION_MS_MIN = 10_000;
 const PLACEMENT_BLOCKS = 8;
@@ -24,6 +24,8 @@ export interface Conditions {
   placementDeadline?: Deadline;
   /** An order is placed only while the account's dead-man switch is set. */
   needsSwitch?: boolean;
+  /** The recipient of a withdrawal or a token transfer was given as an EVM wallet's address. */
+  namesWallet?: boolean;
 }
 
 /** Returns undefined on an EVM chain, whose chain id already names the contract. */
@@ -48,7 +50,8 @@ export function appendConditions(payload: Uint8Array, conditions: Conditions): U
   const flags =
     (exchangeId ? FLAG_EXCHANGE_ID : 0) |
     (deadline ? FLAG_PLACEMENT_DEADLINE : 0) |
-    (needsSwitch ? FLAG_NEEDS_SWITCH : 0);
+    (needsSwitch ? FLAG_NEEDS_SWITCH : 0) |
+    (conditions.namesWallet && summary.to ? FLAG_NAMES_WALLET : 0);
   if (flags === 0) return payload;
   const times = deadline ? [deadline.timeMs, deadline.durationMs].map(encodeUint) : [];
   return concatBytes(payload, Uint8Array.of(flags), exchangeId ?? new Uint8Array(), ...times);

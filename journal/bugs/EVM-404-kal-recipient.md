@@ -1,0 +1,16 @@
+# EVM-404: the rules paid a `kal` address on an EVM chain
+
+**Found by:** A model that listed the root causes of the known issues of 699c950e.
+
+**How it showed:** A program that built its own payload could withdraw to the 20 bytes of an Ed25519 key's address. The contract paid it, and no EVM key could spend the coins. Only the clients refused that.
+
+**Cause:** An operation holds 20 untyped bytes.
+
+**Fix:** From rules version 6, a withdrawal, a token transfer or a listing that pays another account needs the condition `NamesWallet` on an EVM chain, and is rejected with it on the simulated ledger. The clients set it only for an address in the `0x` form.
+A memo is exempt, because the deriver accepts only that form there. Checksummed text in the operation would cost 22 more bytes and prove no more, since a program can compute it from any bytes.
+
+**Cost:** One byte. Clients of 0.5.0 can pay only their own address after the activation. A TypeScript payment in the 30 s after the activation can be rejected once, and is safe to repeat.
+
+**What remains:** A program that sets the condition for an Ed25519 key's bytes still loses the coins. The reference model, the simulation and the audit do not check this rule.
+
+**Tests:** `TestEVMChainPaysAnotherAccountOnlyIfItIsNamedAsAWallet`, `TestWithdrawalToAnotherWalletIsPaid` on geth, and the last test of `conditions.test.ts`.
