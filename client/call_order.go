@@ -4,13 +4,11 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
-	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -133,45 +131,6 @@ func (s *Sender) failUnsignedCalls(calls []*callRegistration) {
 	if hasTicket {
 		s.failWaitingCalls(errOvertaken, func(waiting *traderCall) bool { return waiting.registration.isOvertaken })
 	}
-}
-
-// listMemoCancels returns a cancel by id for each order that call would undo in the memo of an earlier deposit that is signed, and in
-// no block. The ledger orders transactions only within a lane, so call may execute first. It needs the mutex.
-func (s *Sender) listMemoCancels(call *traderCall) (cancels []protocol.Operation) {
-	if !call.undoesCalls || call.request.Lane == protocol.LaneTransfer {
-		return nil
-	}
-	for _, id := range s.machine.ListLane(submit.Lane{Account: call.request.Key.Address(), Index: protocol.LaneTransfer}) {
-		e := s.entries[id]
-		if e == nil || e.claimed != nil || e.call == nil || e.call.registration == nil || !e.call.registration.isSupersededBy(call.registration) {
-			continue
-		}
-		for index, operation := range s.decodeOperations(e.transaction.Operations) {
-			order, isOrder := operation.(protocol.PlaceOrder)
-			if !isOrder || e.transaction.Operations[index].Transfer == nil {
-				continue
-			}
-			order.ID = protocol.ComputeMemoOrderID(s.chainID, id, index)
-			if slices.ContainsFunc(call.registration.listOperations(), func(urgent protocol.Operation) bool { return supersedes(urgent, order) }) {
-				cancels = append(cancels, protocol.CancelOrder{ID: order.ID})
-			}
-		}
-	}
-	return cancels
-}
-
-// cancelMemoOrders sends call.memoCancels in the transfer lane, behind their deposits. Repeating the call's own operations there
-// would undo later calls.
-func (t *Trader) cancelMemoOrders(ctx context.Context, call *traderCall) error {
-	for cancels := range slices.Chunk(call.memoCancels, ledger.OperationsMax) {
-		request := NewDataRequest(t.key, cancels...)
-		request.Lane = protocol.LaneTransfer
-		if _, err := t.sendAndWait(ctx, request, sendOptions{registration: call.registration, cancelsMemoOrders: true}); err != nil {
-			// It does not wrap err, which could claim that nothing has executed.
-			return fmt.Errorf("%w: the order in the memo of an earlier deposit may be open, because its cancel ended with: %s", ErrPartiallyExecuted, err.Error())
-		}
-	}
-	return nil
 }
 
 // waitForSupersededCalls returns once the calls that later would undo have ended their reads, so that they wait for credit ahead of it.

@@ -29,7 +29,8 @@ func (c Confirmation) getStage() api.Stage {
 }
 
 // ErrPartiallyExecuted means that a call has missed its goal, but has moved funds, or placed or cancelled an order. The usual cause is a
-// deposit whose memo was rejected, and whose coins were not refunded. The outcome is returned too. Do not repeat the call.
+// deposit whose memo was rejected, and whose coins were not refunded. Another is a cancel that has overtaken
+// a deposit with an order in its memo. The outcome is returned too. Do not repeat the call.
 var ErrPartiallyExecuted = errors.New("the call was partially executed")
 
 // RejectedError means that the exchange rejected an operation, which then had no effect, or refunded
@@ -146,8 +147,7 @@ func checkMovedFunds(outcome *api.TransactionLookup) error {
 // checkRejection returns the error of the first rejected operation of outcome, or rewords a rejection that options ignores.
 func checkRejection(identity UnconfirmedError, outcome *api.TransactionLookup, options sendOptions) error {
 	index := slices.IndexFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
-		isIgnored := options.cancelsMemoOrders && operation.Reason != nil && operation.Reason.Code == protocol.ReasonUnknownOrder.String()
-		return operation.Status == api.OperationRejected && !isIgnored
+		return operation.Status == api.OperationRejected
 	})
 	if index < 0 {
 		return nil

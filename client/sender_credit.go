@@ -61,7 +61,6 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 				return nil
 			}
 			s.failSupersededCalls(call.registration, findMarket)
-			call.memoCancels = s.listMemoCancels(call)
 			s.startCall(call)
 			return nil
 		})
@@ -83,6 +82,7 @@ func (s *Sender) startCall(call *traderCall) {
 			return
 		}
 	}
+	call.memoOrders = s.listMemoOrders(call)
 	var switchRequests []switchRequest
 	call.request.Operations, switchRequests = s.attachCallConditions(call)
 	call.entry = s.newRequestEntry(call.request)

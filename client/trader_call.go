@@ -9,7 +9,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
-	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -30,8 +29,6 @@ type sendOptions struct {
 	placedIDs, replacedIDs []uint64
 	// ignoresUnknownOrder makes that rejection of a cancel_all count as a success.
 	ignoresUnknownOrder bool
-	// cancelsMemoOrders does so for every operation, because the call that these cancels follow has usually closed their orders.
-	cancelsMemoOrders bool
 	// namesAccount is set if TraderOptions.Account is, even to the key's own address.
 	namesAccount bool
 	// precondition, if set, is called with the Sender's mutex before the transaction gets its sequence number.
@@ -59,8 +56,8 @@ type traderCall struct {
 	// hasReturnedError says that this came with an error.
 	hasReturnedEarly, hasReturnedError bool
 	returnedResults                    []operationResult
-	// memoCancels is the result of listMemoCancels when the call was signed.
-	memoCancels []protocol.Operation
+	// memoOrders is the result of listMemoOrders when the call was signed.
+	memoOrders []memoOrder
 }
 
 // Progress is the state of a transaction whose outcome is not yet settled.
@@ -146,11 +143,6 @@ func (t *Trader) sendAndWait(ctx context.Context, request Request, options sendO
 	if refusal, isRefused := errors.AsType[*RefusedError](err); isRefused && refusal.Code == ledger.SubmitUnknownAccount {
 		return nil, t.newUnknownAccountError()
 	}
-	if outcome != nil && len(call.memoCancels) > 0 && !verify.HasPayment(request.Operations) {
-		if cancelErr := t.cancelMemoOrders(ctx, call); cancelErr != nil {
-			return outcome, cancelErr
-		}
-	}
 	return outcome, err
 }
 
@@ -217,16 +209,24 @@ func (s *Sender) evaluateCall(e *entry, confirmation Confirmation) (*api.Transac
 	case err != nil:
 		return nil, err
 	case e.submission.isDone():
-		return interpretOutcome(*s.explainUnconfirmed(e, nil), call.finalOutcome, call.sendOptions)
+		return s.interpretCallOutcome(e, call.finalOutcome)
 	case !call.progress.hasReached(confirmation):
 		return nil, nil
 	}
-	outcome, err := interpretOutcome(*s.explainUnconfirmed(e, nil), call.progress.Outcome, call.sendOptions)
+	outcome, err := s.interpretCallOutcome(e, call.progress.Outcome)
 	// After a fork the same transaction may succeed, which only a trading program can take into account.
 	if err != nil && (outcome == nil || slices.ContainsFunc(e.transaction.Operations, isNotTrading)) {
 		return nil, nil
 	}
 	call.hasReturnedEarly, call.hasReturnedError, call.returnedResults = true, err != nil, listResults(outcome)
+	return outcome, err
+}
+
+func (s *Sender) interpretCallOutcome(e *entry, original *api.TransactionLookup) (*api.TransactionLookup, error) {
+	outcome, err := interpretOutcome(*s.explainUnconfirmed(e, nil), original, e.call.sendOptions)
+	if err == nil && outcome.Inclusion != nil {
+		err = e.call.checkMemoOrders(outcome)
+	}
 	return outcome, err
 }
 

@@ -231,3 +231,21 @@ func TestBareTransactionIsNotSentToAFormerCustodyAccount(t *testing.T) {
 	_, err := trader.Submit(t.Context(), deposit)
 	require.ErrorContains(t, err, "former custody account")
 }
+
+func TestCancelInTheBlockOfAMemoOrderSucceedsOnlyIfItClosesThatOrder(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, 4)
+	trader := network.NewTrader(0, client.TraderOptions{Confirmation: client.ConfirmSubmitted})
+	deposit := require.Value(trader.Deposit(t.Context(), client.Funds{Amount: "100", Asset: "COIN"}, "buy 1 KAL @ 3.9"))
+	require.Value(trader.CancelAll(t.Context(), ""))
+	var isDone atomic.Bool
+	var err error
+	go func() {
+		defer isDone.Store(true)
+		err = trader.WaitAllFinal(t.Context())
+	}()
+	network.StepUntil("both calls are final", isDone.Load)
+	require.NoError(t, err)
+	order := require.Value(trader.Client().LookupTransaction(t.Context(), deposit.ID)).Operations[0].Order
+	require.Equal(t, api.OrderCancelled, order.Status)
+}

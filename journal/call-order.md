@@ -11,5 +11,13 @@ No option below was timed. They were compared by what they do to callers.
 
 A call registers what is known at its start: its market and id. The market is resolved only when a cancel asks, so a symbol that the catalog still lacks matches only a cancel of all markets.
 
-A signed transaction cannot be failed. In its own lane the cancel follows it. A deposit with an order in its memo is in another lane, so the cancel is sent at once, and a cancel of that order's id follows the deposit. Repeating the whole call there undid later calls ([CALL-50](bugs/CALL-50-repeated-cancel-undoes-later-calls.md)).
-An EVM wallet's deposit has no such lane, and a concurrent cancel can still miss it.
+A signed transaction cannot be failed. In its own lane the cancel follows it. A deposit with an order in its memo is in another lane, so a cancel or a ladder can execute first.
+
+| Option for that deposit | Result |
+|---|---|
+| Repeat the call behind it | Built. It undid later calls ([CALL-50](bugs/CALL-50-repeated-cancel-undoes-later-calls.md)). |
+| Cancel the order's id behind it | Built. One call signed two transactions, against C1, and the second closed a later ladder's quote ([CALL-70](bugs/CALL-70-later-ladder-loses-quote.md)). |
+| Hold the cancel until a block has the deposit, or send the deposit in the data lane | A deposit can wait for a transfer slot for 5 blocks, and for ever under a filler. Every other order would stay open meanwhile. |
+| **Send the call at once, and report an order that may have outlived it** | Chosen, in both clients. The caller must cancel that order itself. |
+
+The Go client does not track an EVM wallet's deposit, and a concurrent cancel can still miss it without an error.

@@ -12,3 +12,5 @@ The no-op beside an empty ladder executed twice. The third call's order was canc
 **Cost:** The outcome does not count an order that only the second transaction has cancelled. An order that `ExecuteRequest` sends as a data operation in the transfer lane is no longer followed by a cancel, as in 699c950e.
 
 **Test:** `TestOnlyACancelOfTheMemoOrderFollowsASignedDeposit` fails without the fix. `TestCancelOfAMemoOrderIgnoresOnlyAnUnknownOrder` covers the rejections. [The review](../review-repeated-cancel.md) has the runs on real processes.
+
+**Later:** The fix of [CALL-70](CALL-70-later-ladder-loses-quote.md) removed the second transaction, and replaced these tests.

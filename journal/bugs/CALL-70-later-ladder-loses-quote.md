@@ -7,4 +7,9 @@
 
 **Cause:** The second transaction is signed only when the first is final, and names the order by its id. Only cancels get one.
 
-**State:** Open, without a test. The fix stays, because an order that outlives its cancel is worse than a missing quote. A later ladder of that market could wait for the second transaction.
+**Fix:** No call signs a second transaction, which restores C1. Both clients compare the outcomes of the call and of the deposit. Unless the deposit is in an earlier block, has failed, or its order is closed or kept as a quote, the call ends as partially executed.
+That also covers ladders with quotes, and a fork that reorders the two. [The options](../call-order.md) say why the cancel does not wait.
+
+**Cost:** The memo's order stays open until the caller cancels it. Over HTTP, a call that returns at inclusion can report a deposit of its own block whose outcome has not arrived yet.
+
+**Tests:** `TestCallBehindAMemoOrderIsSignedOnceAndReportsThatOrder`, `TestCancelInTheBlockOfAMemoOrderSucceedsOnlyIfItClosesThatOrder` and `memo-orders.test.ts`. They replace the three tests of the second transaction and the expected failure of CLIENT-401.

@@ -1,6 +1,8 @@
 import { AccountClient, type AccountClientOptions, type DepositParams } from "./account-client.js";
 import { type Optional, parseDuration, parseInteger, requireInteger } from "./ccxt/arguments.js";
 import { ConditionPolicy } from "./delivery/condition-policy.js";
+import { describeOvertakenDeposit, findMemoMarket, isDepositOpen } from "./delivery/memo-orders.js";
+import { listCancelledMarkets, type PendingDeposit } from "./delivery/memo-orders.js";
 import { isPaymentRecord } from "./delivery/record.js";
 import { findReversal, type ReportedResult } from "./delivery/reversal.js";
 import { type TransactionRequest, TransactionSender, waitUntilSent } from "./delivery/sender.js";
@@ -72,6 +74,10 @@ export class SigningClient extends AccountClient {
   readonly #walletTracker: WalletTracker | undefined;
   /** The outcomes that calls have returned before finality, until a final block has confirmed them. */
   readonly #results = new Map<Submission, ReportedResult & { wasChecked: boolean }>();
+  /** The deposits with a memo that were open at the last call. It is replaced and never modified. */
+  #memoDeposits: PendingDeposit[] = [];
+  /** For each cancel or ladder that was called behind such a deposit, ReportedResult.describeMissedOrder. */
+  readonly #missedOrderChecks = new WeakMap<Submission, () => string | undefined>();
   #rulesVersion = 0;
   /** With a wallet: it ends once every call so far has its position in a queue, or has failed. */
   #previousRouting: Promise<unknown> = Promise.resolve();
@@ -239,18 +245,30 @@ export class SigningClient extends AccountClient {
   protected signDeposit(
     ...[code, amount, memo, params]: Parameters<SigningClient["submitDeposit"]>
   ): Promise<Submission> {
-    return this.submitTransaction(async ({ catalog, custodyAddress }) => {
+    const deposit: PendingDeposit = {};
+    if (memo) this.#memoDeposits = [...this.#memoDeposits.filter(isDepositOpen), deposit];
+    const signing = this.submitTransaction(async ({ catalog, custodyAddress }) => {
       this.requireOwnKey();
-      const transfer = buildDeposit(custodyAddress, catalog.getAsset(code), amount, memo ?? undefined);
+      const asset = catalog.getAsset(code);
+      const transfer = buildDeposit(custodyAddress, asset, amount, memo ?? undefined);
+      deposit.market = findMemoMarket(catalog, asset.symbol, memo ?? "");
       await this.checkDeposit(params);
       return { operations: [transfer] };
     });
+    signing.then(
+      (submission) => (deposit.submission = submission),
+      () => (deposit.isUnsent = true),
+    );
+    return signing;
   }
 
   /** Resolves once the transaction is signed. Call it before any await, so that concurrent calls keep their order. */
-  protected buildAndSubmit(build: Builder<Operation[]>, awaitsBlock = true): Promise<Submission> {
-    return this.submitTransaction(async (network) => {
+  protected async buildAndSubmit(build: Builder<Operation[]>, awaitsBlock = true): Promise<Submission> {
+    const deposits = (this.#memoDeposits = this.#memoDeposits.filter(isDepositOpen));
+    let markets: number[] = [];
+    const submission = await this.submitTransaction(async (network) => {
       const operations = await build(network);
+      markets = listCancelledMarkets(operations);
       const wrapped = operations.map((operation) => wrapOperation(this.#prepareOperation(operation)));
       if (operations.some(getDeadline)) await this.#requireDeadlineRules();
       if (operations.some(({ kind }) => kind === "transfer_token")) await this.#requireNotClosed();
@@ -259,6 +277,10 @@ export class SigningClient extends AccountClient {
       );
       return { operations: wrapped, requiresLane, awaitsBlock };
     });
+    if (deposits.length > 0 && markets.length > 0) {
+      this.#missedOrderChecks.set(submission, () => describeOvertakenDeposit(submission, markets, deposits));
+    }
+    return submission;
   }
 
   /** An operation names no exchange, so a successor on the same ledger would execute what a closed one reports as rejected. */
@@ -330,10 +352,13 @@ export class SigningClient extends AccountClient {
         ({ kind, status }) => status !== "applied" && (!isTradingKind(kind) || isPaymentRecord(submission.record)),
       );
       if (!isFinal && (this.#waitsForFinality || hasOtherRejection)) return undefined;
+      const missedOrder = this.#missedOrderChecks.get(submission)?.();
+      if (missedOrder) this.#missedOrderChecks.delete(submission); // It is reported once.
       if (!isFinal) this.#recordResult(submission, { outcomes: lookup.operations, height: lookup.inclusion.height });
       const results = outcomes
         .map((outcome) => convertOutcome(outcome, lookup))
         .filter((result) => result !== undefined);
+      if (missedOrder) throw new KalderaError(`transaction ${lookup.id} has executed, but ${missedOrder}`);
       if (results.length === operationCount) return results;
       this.#results.delete(submission);
       if (submission.progress.stage !== "final") return undefined;
@@ -354,7 +379,7 @@ export class SigningClient extends AccountClient {
 
   #recordResult(submission: Submission, reported: ReportedResult): void {
     if (submission.state.status === "final") return;
-    const result = { ...reported, wasChecked: false };
+    const result = { ...reported, describeMissedOrder: this.#missedOrderChecks.get(submission), wasChecked: false };
     this.#results.set(submission, result);
     const [oldest] = this.#results.keys();
     if (oldest && this.#results.size > 3 * TRACKED_TRANSACTIONS_MAX) this.#results.delete(oldest);

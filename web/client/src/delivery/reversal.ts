@@ -9,6 +9,8 @@ export interface ReportedResult {
   outcomes: wire.OperationOutcome[];
   /** The block of outcomes. */
   height: number;
+  /** Says which order has outlived the call, if one has. */
+  describeMissedOrder?: () => string | undefined;
 }
 
 /** Says how the end of submission contradicts reported, if it does. Another height alone is no change. */
@@ -22,7 +24,7 @@ export function findReversal({ state, progress }: Submission, reported: Reported
   });
   // The block of a theft applies no operation. A pruned outcome is also empty, but no block after a theft prunes one.
   const isLost = operations.length < outcomes.length && state.height >= (history?.retained_from ?? 0);
-  return changed ? (changed.summary ?? "") : isLost ? (summary ?? "") : undefined;
+  return changed ? (changed.summary ?? "") : isLost ? (summary ?? "") : reported.describeMissedOrder?.();
 }
 
 /** Returns, as JSON, the statuses and amounts of outcome that only a fork can change. */
