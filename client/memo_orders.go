@@ -70,7 +70,7 @@ func (o memoOrder) mayOutliveCall(outcome *api.TransactionLookup) bool {
 			(operation.Status == api.OperationRejected || (operation.Order != nil && operation.Order.Status != api.OrderOpen))
 	})
 	isKeptAsQuote := slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
-		return slices.ContainsFunc(operation.Quotes, func(quote api.QuoteOutcome) bool { return uint64(quote.OrderID) == o.id })
+		return slices.ContainsFunc(operation.Quotes, func(quote api.QuoteOutcome) bool { return quote.OrderID == o.id })
 	})
 	return !isClosed && !isKeptAsQuote
 }

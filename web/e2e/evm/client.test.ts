@@ -49,11 +49,11 @@ async function startLyingNode(
 test.concurrent("viem alone deposits, grants a key and withdraws", async ({ expect }) => {
   const [wallet, recipient] = [devnet.takeWallet(), generateAddress()];
   const [{ custody, coins }, key] = [devnet.manifest.evm, generateKey(wallet.address)];
-  const sendOperation = async (operation: Operation): Promise<unknown> => {
+  const sendOperation = async (operation: Operation, ...conditions: number[]): Promise<unknown> => {
     const call = {
       abi: CUSTODY_ABI,
       functionName: "sendOperation",
-      args: [toHex(encodeOperation(operation))],
+      args: [toHex(Uint8Array.of(...encodeOperation(operation), ...conditions))],
     } as const;
     return wallet.viem.waitForTransactionReceipt({
       hash: await wallet.viem.writeContract({ address: custody, ...call }),
@@ -77,7 +77,9 @@ test.concurrent("viem alone deposits, grants a key and withdraws", async ({ expe
   await expect(bot.withdraw("USD", "1")).rejects.toThrow(PermissionDenied);
 
   const asset = (await bot.loadNetwork()).catalog.getAsset("USD");
-  await sendOperation(buildWithdrawal(custody, { asset, amount: "20", to: recipient }));
+  const withdrawal = buildWithdrawal(custody, { asset, amount: "20", to: recipient });
+  await sendOperation(withdrawal); // It is rejected, because it does not name its recipient as a wallet.
+  await sendOperation(withdrawal, 8);
   await expect.poll(() => bot.fetchWithdrawals()).toHaveLength(1);
   const [{ id }] = await bot.fetchWithdrawals();
   expect(await bot.waitForWithdrawal(id)).toMatchObject({ status: "ok", address: recipient, addressFrom: custody });
