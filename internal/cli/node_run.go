@@ -75,6 +75,7 @@ func runConfiguredNode(command *cobra.Command, settings *config.Config, newEnvir
 		go memorylimit.AllowGarbage(command.Context(), signerGarbageBytes, nodeGCPercent)
 	}
 	hugepage.AdviseHeap()
+	go hugepage.PrefaultHeap(command.Context())
 	if os.Getenv("GOMEMLIMIT") == "" {
 		go memorylimit.Maintain(command.Context())
 	}

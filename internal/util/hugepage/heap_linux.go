@@ -5,9 +5,11 @@ import (
 	"math"
 	"os"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
+	"unsafe"
 )
 
 // The range is allocated in pieces, because Linux refuses one mapping that exceeds the machine's memory.
@@ -15,6 +17,9 @@ const (
 	pieceBytes = 64 << 20
 	pieceCount = 96
 )
+
+// pieceAddresses holds the start of each piece in ascending order, once AdviseHeap has returned. The runtime never unmaps its heap.
+var pieceAddresses []uintptr
 
 // AdviseHeap requests huge pages for the next 6 GiB of the heap, once for the process. It allocates that
 // range without touching it, marks it and frees it, and the runtime reuses it for later allocations.
@@ -26,7 +31,9 @@ var AdviseHeap = sync.OnceFunc(func() {
 	for index := range pieces {
 		pieces[index] = make([]byte, pieceBytes)
 		_ = syscall.Madvise(pieces[index], syscall.MADV_HUGEPAGE) // A failure costs only speed.
+		pieceAddresses = append(pieceAddresses, uintptr(unsafe.Pointer(&pieces[index][0])))
 	}
+	slices.Sort(pieceAddresses)
 	clear(pieces)
 	debug.FreeOSMemory()
 })
