@@ -1,8 +1,16 @@
 package hugepage
 
 import (
+	"bytes"
+	"errors"
+	"os"
 	"runtime"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
 func TestAdvisedRangeIsMarkedAndFree(t *testing.T) {
@@ -25,4 +33,25 @@ func TestGoDebugDisablesTheAdvice(t *testing.T) {
 			t.Errorf("GODEBUG=%s disables the advice: %t, expected %t", goDebug, !expected, expected)
 		}
 	}
+}
+
+func TestPopulateStopsAtItsTargetAndKeepsTheContent(t *testing.T) {
+	memory := require.Value(unix.Mmap(-1, 0, 2*pieceBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON))
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // It fails only on a kernel without huge pages.
+	pieces := newResidentRange([]uintptr{uintptr(unsafe.Pointer(&memory[0])), uintptr(unsafe.Pointer(&memory[pieceBytes]))})
+	copy(memory[pieceBytes:], bytes.Repeat([]byte{1}, prefaultStepBytes))
+	memory[0] = 2
+	for range 2 {
+		err := pieces.populate(t.Context(), 3*prefaultStepBytes)
+		if errors.Is(err, unix.EINVAL) {
+			t.Skip("this kernel lacks MADV_POPULATE_WRITE")
+		}
+		require.NoError(t, err)
+		for index, expectedBytes := range []int{2 * prefaultStepBytes, prefaultStepBytes} {
+			require.NoError(t, pieces.readResidency(pieces.addresses[index]))
+			require.Equal(t, expectedBytes, bytes.IndexByte(pieces.residency, 0)*os.Getpagesize())
+		}
+	}
+	require.Equal(t, []byte{2, 1}, []byte{memory[0], memory[pieceBytes]})
 }
