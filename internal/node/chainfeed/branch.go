@@ -13,13 +13,13 @@ import (
 // Block is a block that the node has applied. It is immutable.
 type Block struct {
 	*event.Block
-	// Extract returns the block's records, which all consumers share.
+	// Extract returns the block's records without its orders and trades, which all consumers share.
 	Extract func() history.Extraction
 }
 
 // NewBlock returns the Block of applied.
 func NewBlock(genesis *protocol.Genesis, applied *event.Block) *Block {
-	return &Block{applied, sync.OnceValue(func() history.Extraction { return history.ExtractBlock(genesis, applied) })}
+	return &Block{applied, sync.OnceValue(func() history.Extraction { return history.ExtractWithoutTrading(genesis, applied) })}
 }
 
 // Update makes Block a consumer's head.

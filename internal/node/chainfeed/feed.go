@@ -12,6 +12,9 @@ import (
 // backlogBlocksMin is the number of blocks that may wait however large they are. A fork delivers up to three at once.
 const backlogBlocksMin = ledger.FinalityDepth + 2
 
+// forkTimeout bounds the wait of NextBranch for the rest of a fork, which a node that halts or starves may not apply.
+const forkTimeout = time.Second
+
 // Feed passes each block to its subscriptions. Its zero value has none.
 type Feed struct{ subscriptions []*Subscription }
 
@@ -34,7 +37,8 @@ type Subscription struct {
 	// Handled publishes each block once the consumer has called Next again, for the consumers that must not overtake it.
 	Handled Feed
 
-	current   *Block
+	// current holds the blocks that the consumer is handling.
+	current   []*Block
 	published wait.Signal
 	weightMax int
 	branch    Branch
@@ -46,17 +50,57 @@ type Subscription struct {
 
 // Next waits for an update. It returns false once ctx has ended.
 func (s *Subscription) Next(ctx context.Context) (Update, bool) {
-	if s.current != nil {
-		s.Handled.Publish(s.current)
-		s.current = nil
+	for _, handled := range s.current {
+		s.Handled.Publish(handled)
 	}
+	s.current = nil
 	if !s.waitForBlock(ctx) {
 		return Update{}, false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.current = s.popBlock()
-	return s.branch.Advance(s.current), true
+	return s.takeUpdate(), true
+}
+
+// NextBranch is Next for a consumer that takes a fork as one change. It returns consecutive blocks: one, or a fork's up to the first above
+// the replaced head. It waits for those only below getLedgerHeight, because a branch can also win a tie. It returns nil once ctx has ended.
+func (s *Subscription) NextBranch(ctx context.Context, getLedgerHeight func() uint64) []Update {
+	last, isOpen := s.Next(ctx)
+	if !isOpen {
+		return nil
+	}
+	updates := []Update{last}
+	if last.RevertedCount == 0 {
+		return updates
+	}
+	ctx, cancel := context.WithTimeout(ctx, forkTimeout)
+	defer cancel()
+	for range last.RevertedCount {
+		if last.Height < getLedgerHeight() {
+			s.waitForBlock(ctx)
+		}
+		child, found := s.takeChild(last.BlockHash)
+		if !found {
+			break
+		}
+		last, updates = child, append(updates, child)
+	}
+	return updates
+}
+
+func (s *Subscription) takeChild(parent ledger.Hash) (_ Update, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.blocks) == 0 || s.blocks[0].Source.Parent != parent {
+		return Update{}, false
+	}
+	return s.takeUpdate(), true
+}
+
+func (s *Subscription) takeUpdate() Update {
+	taken := s.popBlock()
+	s.current = append(s.current, taken)
+	return s.branch.Advance(taken)
 }
 
 // WaitForBlock returns once Next would not wait, timeout has passed or ctx has ended.

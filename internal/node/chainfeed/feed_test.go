@@ -83,3 +83,42 @@ func TestWaitForBlockEndsWithNextBlockOrTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestNextBranchReturnsAForkAsOneChange(t *testing.T) {
+	first, second, head := newTestBlock(2, 'a', 'b'), newTestBlock(3, 'b', 'b'), newTestBlock(4, 'b', 'b')
+	for name, test := range map[string]struct {
+		blocks        []*Block
+		ledgerHeight  uint64
+		expectedCount int
+		expectedDelay time.Duration
+	}{
+		"complete fork":   {[]*Block{first, second, head, newTestBlock(5, 'b', 'b')}, 5, 3, 3 * time.Millisecond},
+		"tie":             {[]*Block{first, second}, 3, 2, 2 * time.Millisecond},
+		"missing head":    {[]*Block{first, second}, 4, 2, time.Millisecond + forkTimeout},
+		"another fork":    {[]*Block{first, newTestBlock(2, 'a', 'c')}, 4, 1, 2 * time.Millisecond},
+		"child of a head": {[]*Block{newTestBlock(4, 'a', 'a'), newTestBlock(5, 'a', 'a')}, 5, 1, time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var feed Feed
+				consumer := feed.Subscribe(0)
+				follower := consumer.Handled.Subscribe(0)
+				for height := uint64(1); height <= 3; height++ {
+					feed.Publish(newTestBlock(height, 'a', 'a'))
+					consumer.Next(t.Context())
+				}
+				go func() {
+					for _, block := range test.blocks {
+						time.Sleep(time.Millisecond)
+						feed.Publish(block)
+					}
+				}()
+				startTime := time.Now()
+				require.Equal(t, test.expectedCount, len(consumer.NextBranch(t.Context(), func() uint64 { return test.ledgerHeight })))
+				require.Equal(t, test.expectedDelay, time.Since(startTime))
+				require.Equal(t, 3, len(follower.blocks))
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}

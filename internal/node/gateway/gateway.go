@@ -143,19 +143,24 @@ func (g *Gateway) Activate() {
 	}
 }
 
-// AddBlock must follow each block that the node applies, in order.
-func (g *Gateway) AddBlock(update chainfeed.Update) {
+// AddBlock must follow each block that the node applies, in order. Several updates are the consecutive blocks of a fork. Clients
+// see them as one change, so a transaction that only moves to another block is neither revoked nor sent to the ledger again.
+func (g *Gateway) AddBlock(updates ...chainfeed.Update) {
 	g.blockTime.Store(new(time.Now()))
 	if g.relayFees != nil {
-		g.relayFees.AddBlock(update.Block.Block)
+		for _, update := range updates {
+			g.relayFees.AddBlock(update.Block.Block)
+		}
 	}
 	if !g.isActive.Load() {
 		return
 	}
 	// The accounts come first, so that a client which sees an outcome also reads its effect on the wallet.
-	g.Accounts.AddBlock(update.Source, update.BlockHash)
-	changedIDs, isContinuous := g.Outcomes.AddBlock(update)
-	g.Forwarder.HandleBlock(update.Height)
+	for _, update := range updates {
+		g.Accounts.AddBlock(update.Source, update.BlockHash)
+	}
+	changedIDs, isContinuous := g.Outcomes.AddBlock(updates...)
+	g.Forwarder.HandleBlock(updates[0].Height, updates[len(updates)-1].Height)
 	g.branch.Store(g.Outcomes.CopyBranch())
 	if isContinuous {
 		g.Watchers.wakeEach(changedIDs)

@@ -16,8 +16,30 @@ type Extraction struct {
 
 // ExtractBlock returns the extraction of block.
 func ExtractBlock(genesis *protocol.Genesis, block *event.Block) Extraction {
+	return ExtractWithoutTrading(genesis, block).AddTrading()
+}
+
+// ExtractWithoutTrading returns the extraction of block without the records of orders, rejections and trades, which take most of the time and the memory.
+func ExtractWithoutTrading(genesis *protocol.Genesis, block *event.Block) Extraction {
 	source := newExtractor(genesis, block)
+	source.omitsTrading = true
 	return Extraction{Records: source.extractRecords(), extractor: source}
+}
+
+// AddTrading returns a copy of a result of ExtractWithoutTrading that has all records.
+func (e Extraction) AddTrading() Extraction {
+	e.Records, e.extractor.omitsTrading = new(*e.Records), false
+	e.extractor.extractOrders(e.Records)
+	e.extractor.extractTrades(e.Records)
+	return e
+}
+
+// ListOrderEvents returns the events of the accepted orders, which the caller must not modify.
+func (e Extraction) ListOrderEvents() []event.Order { return e.extractor.Orders }
+
+// BuildOrder returns the record of one of ListOrderEvents.
+func (e Extraction) BuildOrder(order *event.Order) Order {
+	return Order{Origin: e.extractor.getOrigin(order.Cause), Order: *order}
 }
 
 // GetSource returns the ledger block.

@@ -119,8 +119,8 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// IndexBlock makes the block that extract returns readable, without touching the disk. With OmitsTrading, extract must call
-// s.ExtractBlock. One goroutine calls it, in the order in which the node applies blocks; forks, gaps and repeats are all allowed.
+// IndexBlock makes the block that extract returns readable, without touching the disk. extract must call
+// s.ExtractBlock or s.CompleteExtraction. One goroutine calls it, in the order in which the node applies blocks; forks, gaps and repeats are all allowed.
 func (s *Store) IndexBlock(extract func() Extraction) {
 	// A block that fails is a gap, which the coverage reports and a backfill tries again.
 	if !panics.CatchAndLog(s.options.Logger, "index a block", func() { s.addRecentBlock(extract()) }) {
@@ -130,9 +130,15 @@ func (s *Store) IndexBlock(extract func() Extraction) {
 
 // ExtractBlock returns the records that the store keeps.
 func (s *Store) ExtractBlock(block *event.Block) Extraction {
-	source := newExtractor(s.options.Genesis, block)
-	source.omitsTrading = s.options.OmitsTrading
-	return Extraction{Records: source.extractRecords(), extractor: source}
+	return s.CompleteExtraction(ExtractWithoutTrading(s.options.Genesis, block))
+}
+
+// CompleteExtraction is ExtractBlock for a result of ExtractWithoutTrading.
+func (s *Store) CompleteExtraction(extraction Extraction) Extraction {
+	if s.options.OmitsTrading {
+		return extraction
+	}
+	return extraction.AddTrading()
 }
 
 func (s *Store) addRecentBlock(extraction Extraction) {

@@ -52,19 +52,21 @@ func (s *Server) trackTransactions(ctx context.Context) {
 	silenceTimer := time.AfterFunc(s.getSilenceMax(), s.traders.hub.WakeSessions)
 	defer silenceTimer.Stop()
 	for {
-		update, isOpen := s.gatewayBlocks.Next(ctx)
-		if !isOpen || (!s.options.IsGateway && s.options.Gate.Wait(ctx) != nil) {
+		updates := s.gatewayBlocks.NextBranch(ctx, func() uint64 { return s.options.Backend.GetStatus().LedgerHeight })
+		if updates == nil || (!s.options.IsGateway && s.options.Gate.Wait(ctx) != nil) {
 			return
 		}
 		if s.options.IsGateway && s.options.Backend.GetStatus().State == api.StateLive {
 			s.gateway.Activate()
 		}
-		s.policy.ObserveBlock(update.Block.Block)
+		for _, update := range updates {
+			s.policy.ObserveBlock(update.Block.Block)
+		}
 		if s.options.IsGateway || s.traders.openCount.Load() > 0 {
-			fill, weight := admission.MeasureFill(update.Source, s.options.Genesis.Profile())
+			fill, weight := admission.MeasureFill(updates[len(updates)-1].Source, s.options.Genesis.Profile())
 			s.traders.headLoad.Store(&blockLoad{fill, weight})
 		}
-		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(update) })
+		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(updates...) })
 		s.traders.hub.WakeSessions()
 		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.
 	}
@@ -80,10 +82,7 @@ func (s *Server) indexBlocks(ctx context.Context) {
 		if len(update.Sealed) >= massRefundBatchCount && !s.options.IsGateway {
 			s.historyBlocks.WaitForBlock(ctx, massRefundDelay)
 		}
-		extract := update.Extract
-		if s.options.OmitsTradingHistory {
-			extract = sync.OnceValue(func() history.Extraction { return s.history.ExtractBlock(update.Block.Block) })
-		}
+		extract := sync.OnceValue(func() history.Extraction { return s.history.CompleteExtraction(update.Extract()) })
 		panics.CatchAndLog(s.options.Logger, "publish stream updates", func() {
 			extraction := extract()
 			_, indexed := s.history.GetHead()

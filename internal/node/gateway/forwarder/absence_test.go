@@ -13,7 +13,7 @@ func TestAbsenceLastsUntilABlockMayIncludeTheTransaction(t *testing.T) {
 	f := &Forwarder{pool: newPool(Options{FindHeight: func(id ledger.Hash, _ uint64) uint64 { return heightsByID[id] }})}
 	requireAbsenceAfter := func(height uint64, expected ...bool) {
 		t.Helper()
-		f.pool.handleBlock(height, time.Now())
+		f.pool.handleBlock(height, height, time.Now())
 		require.Equal(t, expected, []bool{f.WasAbsentOnLedger(absentID), f.WasAbsentOnLedger(includedID)})
 	}
 	f.pool.absentIDs[0] = map[ledger.Hash]bool{absentID: true, includedID: true}

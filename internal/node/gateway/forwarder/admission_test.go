@@ -144,7 +144,7 @@ func TestResubmissionsAfterAForkAreNoOverload(t *testing.T) {
 		}
 		f.produceBlocks(1)
 		f.useLedger(func() { clear(f.heights) })
-		f.HandleBlock(1) // An empty block replaces the first.
+		f.HandleBlock(1, 1) // An empty block replaces the first.
 		for keyIndex := range laneCount {
 			f.expectRefusal(nil, "heavy", f.signOperations(keyIndex, 1, order))
 			f.expectQueueDelay(false)

@@ -158,7 +158,7 @@ func (f *fixture) applyBlocks(blocks ...*ledgersim.Block) {
 				f.heights[transaction.ComputeID(ledgertest.ChainID)] = block.Height
 			}
 		})
-		f.HandleBlock(block.Height)
+		f.HandleBlock(block.Height, block.Height)
 	}
 }
 

@@ -215,9 +215,9 @@ func (f *Forwarder) AdvancePendingSequences(account *ledger.Account) {
 	}
 }
 
-// HandleBlock must follow each new head, once Options.FindHeight reflects it.
-func (f *Forwarder) HandleBlock(height uint64) {
-	f.updatePool(func(now time.Time) { f.pool.handleBlock(height, now) })
+// HandleBlock must follow each new head, once Options.FindHeight reflects it. firstHeight is below headHeight only for a fork's blocks.
+func (f *Forwarder) HandleBlock(firstHeight, headHeight uint64) {
+	f.updatePool(func(now time.Time) { f.pool.handleBlock(firstHeight, headHeight, now) })
 }
 
 // HandleLedgerConnect must follow each new connection to the ledger's block stream. The ledger ends its streams

@@ -65,13 +65,13 @@ func (p *steppedPool) addBlocks(count int, included ...Receipt) {
 		p.heights[receipt.entry.ID] = p.headHeight + 1
 	}
 	for range count {
-		p.handleBlock(p.headHeight+1, time.Now())
+		p.handleBlock(p.headHeight+1, p.headHeight+1, time.Now())
 	}
 }
 
 func (p *steppedPool) dropHead() {
 	maps.DeleteFunc(p.heights, func(_ ledger.Hash, height uint64) bool { return height == p.headHeight })
-	p.handleBlock(p.headHeight, time.Now())
+	p.handleBlock(p.headHeight, p.headHeight, time.Now())
 }
 
 func TestAnswerAfterAnInclusionChangesNothing(t *testing.T) {
@@ -117,7 +117,7 @@ func TestStatusQueryResolvesOnlyATransactionThatNoBlockHasResolved(t *testing.T)
 	}
 
 	clear(p.heights)
-	p.handleBlock(1, time.Now())
+	p.handleBlock(1, 1, time.Now())
 	require.Equal(t, 4, p.forwarder.GetStats().QueuedCount)
 }
 

@@ -85,22 +85,22 @@ func (p *pool) recordRefusal(refused *entry, result ledger.SubmitResult) {
 	}
 }
 
-// handleBlock advances every entry by a new head at height. findHeight already reflects that block.
-func (p *pool) handleBlock(height uint64, now time.Time) {
-	isFork := height <= p.headHeight
+// handleBlock advances every entry by the blocks from firstHeight to a new head at height. findHeight already reflects them.
+func (p *pool) handleBlock(firstHeight, height uint64, now time.Time) {
+	isFork, hasSkippedBlocks := firstHeight <= p.headHeight, firstHeight > p.headHeight+1
 	if isFork {
 		p.forkEndHeight = p.headHeight + 1
 	}
 	// After a fork or skipped blocks, only the inclusions below firstUncertainHeight are known to stand.
-	isContinuous, firstUncertainHeight := height == p.headHeight+1, height
-	if height > p.headHeight+1 {
+	isContinuous, firstUncertainHeight := !isFork && height == p.headHeight+1, firstHeight
+	if hasSkippedBlocks {
 		firstUncertainHeight = ledger.ComputeFinalHeight(p.headHeight) + 1
 	}
 	searchedHeightMin := uint64(0)
 	if isContinuous { // Each entry has been searched for in the earlier blocks.
 		searchedHeightMin = height
 	}
-	p.updateAbsentIDs(height > p.headHeight+1)
+	p.updateAbsentIDs(hasSkippedBlocks)
 	p.headHeight, p.overdueBytes = height, 0
 	if height%p.refusalRetentionBlocks == 0 {
 		p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
@@ -120,7 +120,9 @@ func (p *pool) handleBlock(height uint64, now time.Time) {
 		switch includedHeight := p.findHeight(held.ID, searchedHeightMin); {
 		case includedHeight != 0:
 			p.markIncluded(held, includedHeight)
-			headWeight += ledger.SumWeights(held.Signed.Transaction.Operations)
+			if includedHeight == height {
+				headWeight += ledger.SumWeights(held.Signed.Transaction.Operations)
+			}
 		case isFork || isReplaced:
 			p.resubmitEntry(held, now)
 		default:

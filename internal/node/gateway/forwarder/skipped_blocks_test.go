@@ -16,7 +16,7 @@ func TestInclusionThatWasNotFinalBeforeSkippedBlocksIsCheckedAgain(t *testing.T)
 	p.startBatch(t)(ledger.SubmitAccepted)
 	p.addBlocks(1, receipt)
 	clear(p.heights) // A fork among the skipped blocks has dropped the transaction.
-	p.handleBlock(p.headHeight+40, time.Now())
+	p.handleBlock(p.headHeight+40, p.headHeight+40, time.Now())
 	require.Equal(t, api.StageQueued, receipt.GetState().Stage)
 	p.startBatch(t)(ledger.SubmitAccepted)
 }
@@ -26,6 +26,6 @@ func TestFinalInclusionOutlastsTheFirstBlockAfterAStart(t *testing.T) {
 	receipt := p.submitOrder(0)
 	p.startBatch(t)(ledger.SubmitSequenceConsumed)
 	p.recordStatus(p.takeUnconfirmed(), ledgerapi.TransactionStatus{State: ledgerapi.StateFinal, Height: p.headHeight + 20}, time.Now())
-	p.handleBlock(p.headHeight+40, time.Now())
+	p.handleBlock(p.headHeight+40, p.headHeight+40, time.Now())
 	require.Equal(t, api.StageIncluded, receipt.GetState().Stage)
 }

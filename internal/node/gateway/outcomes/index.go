@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -138,13 +139,22 @@ func (x *Index) findInBlocks(id ledger.Hash, heightMin uint64) (*block, *history
 	return nil, nil
 }
 
-// AddBlock makes a block the head, and returns the transactions whose outcome or finality may have changed, inclusions before finalities.
-// If the index lacks the block's parent, it forgets everything else, and isContinuous is false.
-func (x *Index) AddBlock(update chainfeed.Update) (changedIDs []ledger.Hash, isContinuous bool) {
-	extraction := update.Extract()
-	added := newBlock(extraction)
+// AddBlock makes the last of consecutive blocks the head, and returns the transactions whose outcome or finality may have changed, inclusions before finalities.
+// If the index lacks the first one's parent, it forgets everything else, and isContinuous is false.
+func (x *Index) AddBlock(updates ...chainfeed.Update) (changedIDs []ledger.Hash, isContinuous bool) {
+	added := make([]*block, len(updates))
+	dense.ProcessInParallel(len(updates), 1, func(index, _ int) { added[index] = newBlock(updates[index].Extract()) })
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	isContinuous = true
+	for index, update := range updates {
+		ids, hasParent := x.attachBlock(update, added[index])
+		changedIDs, isContinuous = append(ids, changedIDs...), isContinuous && hasParent
+	}
+	return changedIDs, isContinuous
+}
+
+func (x *Index) attachBlock(update chainfeed.Update, added *block) (changedIDs []ledger.Hash, hasParent bool) {
 	// The index may have started, or failed, later than the feed.
 	keptCount := len(x.blocks) - update.RevertedCount
 	if update.IsReset || keptCount <= 0 || x.blocks[keptCount-1].Block.BlockHash != added.Parent {
@@ -159,7 +169,7 @@ func (x *Index) AddBlock(update chainfeed.Update) (changedIDs []ledger.Hash, isC
 		x.forgetPayouts(replaced.Queued)
 	}
 	x.blocks = append(slices.Delete(x.blocks, keptCount, len(x.blocks)), added)
-	x.recordOrderChanges(added, extraction.Orders)
+	x.recordOrderChanges(added, update.Extract())
 	x.retainTransactions(added)
 	x.setPayments(added, true)
 	finalHeight := update.FinalHeight

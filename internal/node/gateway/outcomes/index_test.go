@@ -176,3 +176,37 @@ func newTestIndex(genesis *protocol.Genesis) *testIndex { return &testIndex{Inde
 func (x *testIndex) addEvents(block *event.Block) (changedIDs []ledger.Hash, isContinuous bool) {
 	return x.AddBlock(x.branch.Advance(chainfeed.NewBlock(x.genesis, block)))
 }
+
+func TestForkAsOneChangeEqualsAnIndexOfTheWinningChain(t *testing.T) {
+	network, random := historytest.NewNetwork(t), rand.New(rand.NewPCG(2, 0))
+	index, forkCount := newTestIndex(network.Genesis), 0
+	for range ledger.FinalityDepth + 1 {
+		index.addEvents(network.ApplyBlock())
+	}
+	var ids []ledger.Hash
+	for range blocksMax - blocksMin {
+		var updates []chainfeed.Update
+		for _, block := range network.ApplyRandomBlocks(random) {
+			updates = append(updates, index.branch.Advance(chainfeed.NewBlock(network.Genesis, block)))
+			ids = append(ids, updates[len(updates)-1].Extract().GetTransactionIDs()...)
+		}
+		forkCount += min(1, len(updates)-1)
+		previousHeights := map[ledger.Hash][]uint64{}
+		for _, id := range ids {
+			previousHeights[id] = findHeights(index, id)
+		}
+		changedIDs, isContinuous := index.AddBlock(updates...)
+		require.Equal(t, true, isContinuous)
+		straight := newTestIndex(network.Genesis)
+		for _, block := range network.Events {
+			straight.addEvents(block)
+		}
+		for _, id := range ids {
+			expected, _ := straight.Find(id)
+			actual, _ := index.Find(id)
+			require.Equal(t, expected, actual)
+			require.Equal(t, true, slices.Equal(previousHeights[id], findHeights(index, id)) || slices.Contains(changedIDs, id))
+		}
+	}
+	require.Equal(t, true, forkCount >= 3)
+}

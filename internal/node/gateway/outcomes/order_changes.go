@@ -35,9 +35,9 @@ func (o *Outcome) applyOrderChanges(changes []orderChange) {
 	}
 }
 
-// recordOrderChanges follows the open orders of retained transactions through added, whose order events are events. Their
+// recordOrderChanges follows the open orders of retained transactions through added, which has extraction. Their
 // outcomes name the head because of their payments, so their orders must be as of the head too.
-func (x *Index) recordOrderChanges(added *block, events []history.Order) {
+func (x *Index) recordOrderChanges(added *block, extraction history.Extraction) {
 	causesBySequence := make(map[uint64][]cause)
 	x.withOpenOrders = slices.DeleteFunc(x.withOpenOrders, func(retained *retainedOutcome) bool {
 		return x.retained[retained.id] != retained || !slices.ContainsFunc(retained.Effects, Effect.hasOpenOrder)
@@ -56,11 +56,11 @@ func (x *Index) recordOrderChanges(added *block, events []history.Order) {
 	}
 	// Many operations can name one order, so its events are merged before they are distributed.
 	versionsBySequence := make(map[uint64]*orderVersion)
-	for index := 0; index < len(events) && len(causesBySequence) > 0; index++ {
-		order := &events[index]
-		if order.IsRejected || causesBySequence[order.Sequence] == nil {
+	for index, events := 0, extraction.ListOrderEvents(); index < len(events) && len(causesBySequence) > 0; index++ {
+		if causesBySequence[events[index].Sequence] == nil {
 			continue
 		}
+		order := new(extraction.BuildOrder(&events[index]))
 		if version := versionsBySequence[order.Sequence]; version != nil && computeFilledQuantity(&version.Order) == computeFilledQuantity(order) {
 			version.Order = *order
 		} else {

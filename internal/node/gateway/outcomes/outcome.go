@@ -86,7 +86,7 @@ func newBlock(extraction history.Extraction) *block {
 	for index, id := range b.ids {
 		b.indexes[id] = int32(index)
 	}
-	b.copyNamedOrders(extraction.Orders)
+	b.copyNamedOrders(extraction)
 	b.recordCount = 1 + len(b.ids) + len(b.orders) + len(b.Queued) + len(b.Paid) + extraction.GetSource().CountOperations() + b.countQuotes()/quotesPerRecord
 	for index := range b.Queued {
 		if queued := &b.Queued[index]; queued.Kind == protocol.LimitRefund {
@@ -110,7 +110,7 @@ func (b *block) countQuotes() (count int) {
 	return count
 }
 
-func (b *block) copyNamedOrders(events []history.Order) {
+func (b *block) copyNamedOrders(extraction history.Extraction) {
 	var sequences []uint64
 	for index := range b.transactions {
 		for _, operation := range b.transactions[index].Operations {
@@ -124,9 +124,10 @@ func (b *block) copyNamedOrders(events []history.Order) {
 	for index, sequence := range sequences {
 		b.orders[sequence] = &copies[index]
 	}
+	events := extraction.ListOrderEvents()
 	for index := range events {
-		if named := b.orders[events[index].Sequence]; named != nil && !events[index].IsRejected {
-			*named = events[index]
+		if named := b.orders[events[index].Sequence]; named != nil {
+			*named = extraction.BuildOrder(&events[index])
 		}
 	}
 }
