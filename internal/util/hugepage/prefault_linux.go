@@ -27,7 +27,10 @@ const (
 func PrefaultHeap(ctx context.Context) {
 	AdviseHeap()
 	heap := newResidentRange(pieceAddresses)
-	for len(pieceAddresses) > 0 && wait.Sleep(ctx, prefaultInterval) && heap.populate(ctx, computeHeapGoalBytes()) == nil {
+	for len(pieceAddresses) > 0 && wait.Sleep(ctx, prefaultInterval) {
+		if heap.populate(ctx, computeHeapGoalBytes()) != nil {
+			return
+		}
 	}
 }
 
