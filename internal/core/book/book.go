@@ -12,7 +12,9 @@ import (
 // Book holds the resting orders of all markets. After FinishModifications, methods that do not modify it may run
 // concurrently, unless they say otherwise.
 type Book struct {
-	nodes     dense.Array[node]
+	nodes dense.Array[node]
+	// sizes is indexed by slot, and can be shorter than nodes.
+	sizes     []Size
 	allocator slotAllocator
 	slotByID  dense.Index[orderKey]
 	levels    *levelTable
@@ -126,6 +128,7 @@ func (b *Book) Reduce(slot Slot, quantity uint64) {
 		b.levels.adjustQuantity(node.level, &node.Order, 0, quantity)
 	}
 	node.Remaining -= quantity
+	b.sizes[slot].Remaining = node.Remaining
 	b.updatePriorityCache(slot, &node.Order, node.Remaining)
 	b.tree.MarkDirty(int(slot))
 }
@@ -155,6 +158,7 @@ func (b *Book) fillSlot(slot Slot, order *Order) {
 		}
 	}
 	*b.Get(slot) = *order
+	b.setSize(slot, order)
 	b.updatePriorityCache(slot, order, order.Remaining)
 	b.expiries.Add(int(slot), order.ExpiryHeight)
 	b.expiryTimes.Add(int(slot), order.ExpiryTimeMs)
@@ -172,7 +176,7 @@ func (b *Book) clearSlot(slot Slot) {
 	}
 	b.allocator.markEmpty(slot)
 	b.tree.MarkDirty(int(slot))
-	*order = Order{}
+	*order, b.sizes[slot] = Order{}, Size{}
 }
 
 // ComputeRoot returns the Merkle root of the slots.

@@ -182,7 +182,10 @@ func (p *evictionPlan) addToHolding(bid *candidateBid, key holdingKey) {
 func compareFractions(numeratorA, denominatorA, numeratorB, denominatorB uint64) int {
 	highA, lowA := bits.Mul64(numeratorA, denominatorB)
 	highB, lowB := bits.Mul64(numeratorB, denominatorA)
-	return cmp.Or(cmp.Compare(highA, highB), cmp.Compare(lowA, lowB))
+	if highA != highB {
+		return cmp.Compare(highA, highB)
+	}
+	return cmp.Compare(lowA, lowB)
 }
 
 // rankHoldings ranks by value, and by eviction order on a tie. It returns the fewest holdings whose

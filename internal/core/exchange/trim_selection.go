@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
@@ -24,9 +25,6 @@ type trimCandidate struct {
 	coinAmount uint64
 	bondPrice  uint64
 	sequence   uint64
-	slot       book.Slot
-	market     protocol.MarketID
-	side       protocol.Side
 }
 
 // noTrimThreshold is at least as large as every order.
@@ -40,9 +38,9 @@ func compareTrimCandidates(a, b trimCandidate) int {
 	return cmp.Compare(b.sequence, a.sequence)
 }
 
-// trimSelector finds the smallest orders of a book with one parallel scan (journal/bounded-book.md). A sample gives the size
+// trimSelector finds the smallest orders of a book with one parallel scan (journal/trim-scan.md). A sample gives the size
 // up to which the scan collects orders. A misleading sample never changes the result, and costs time that is linear
-// in the book. Traders choose the slots, so the sample and the pivots come from this process's private hash function.
+// in the book. Traders choose the slots, so the sample comes from this process's private hash function.
 type trimSelector struct {
 	book *book.Book
 	// markets is indexed by protocol.MarketID.
@@ -58,102 +56,159 @@ type trimMarket struct {
 	closableCounts [2]int
 }
 
+// computeOrderSize returns the coins that an order counts at. An ask counts at no more than referencePrice, since
+// its own price costs nothing.
+func (m *trimMarket) computeOrderSize(order *book.Size) uint64 {
+	if order.Side == protocol.Buy {
+		return m.computeValueCeil(order.HoldPrice, order.Remaining)
+	}
+	return m.computeValueFloor(min(order.HoldPrice, m.referencePrice), order.Remaining)
+}
+
+// trimLists has the candidates of each coin, with the coin amount in Major, the complement of the sequence in Minor and the
+// slot in Value. Within one coin, that key sorts like compareTrimCandidates.
+type trimLists [protocol.PrimaryAssetsMax][]dense.SortEntry
+
 // selectSmallest returns the count smallest closable orders in ascending order, or all of them if there are fewer.
-func (s *trimSelector) selectSmallest(count int) []trimCandidate {
+func (s *trimSelector) selectSmallest(count int) []book.Slot {
 	sample := s.listUpTo(noTrimThreshold, trimSampleStride)
-	slices.SortFunc(sample, compareTrimCandidates)
 	for sampleCount := count*5/4/trimSampleStride + trimSampleMargin; ; sampleCount *= trimRetryFactor {
-		threshold := noTrimThreshold
-		if sampled := s.takeClosable(sample, sampleCount); len(sampled) == sampleCount {
-			threshold = sampled[sampleCount-1]
+		sampled, threshold := s.selectClosable(sample, trimSampleStride, sampleCount)
+		if len(sampled) < sampleCount {
+			threshold = noTrimThreshold
 		}
-		if selected := s.selectClosable(s.listUpTo(threshold, 1), count); len(selected) == count || threshold == noTrimThreshold {
+		if selected, _ := s.selectClosable(s.listUpTo(threshold, 1), 1, count); len(selected) == count || threshold == noTrimThreshold {
 			return selected
 		}
 	}
 }
 
-// listUpTo returns the orders in one of each stride slots that do not exceed threshold and whose side can lose any.
-func (s *trimSelector) listUpTo(threshold trimCandidate, stride int) []trimCandidate {
-	visitCount := (s.book.CountSlots() + stride - 1) / stride
-	parts := make([][]trimCandidate, visitCount/trimSlotsPerTask+1)
+// trimFilter compares the orders of one side with a threshold, without a division.
+type trimFilter struct {
+	priceMax, tieSequenceMin uint64
+	// An order does not exceed the threshold if its price times its remainder is below productEnds[1]. One that is older than
+	// tieSequenceMin must be below productEnds[0]. The zero value accepts no order.
+	productEnds [2]struct{ high, low uint64 }
+}
+
+func (m *trimMarket) newFilter(side protocol.Side, threshold trimCandidate) (filter trimFilter) {
+	if m.closableCounts[side] == 0 {
+		return filter
+	}
+	filter.priceMax = m.referencePrice
+	roundingAddend := uint64(0)
+	if side == protocol.Buy {
+		filter.priceMax, roundingAddend = math.MaxUint64, m.tokenScale-1
+	}
+	amountMax := protocol.MulDivFloor(threshold.coinAmount, m.bondPrice, threshold.bondPrice)
+	if compareFractions(amountMax, m.bondPrice, threshold.coinAmount, threshold.bondPrice) == 0 {
+		filter.tieSequenceMin = threshold.sequence
+	}
+	for index := range filter.productEnds {
+		if amountEnd := amountMax + uint64(index); amountEnd > protocol.AmountMax+1 { // The amounts of orders saturate below it.
+			filter.productEnds[index].high = math.MaxUint64
+		} else if amountEnd > 0 {
+			high, low := bits.Mul64(amountEnd, m.tokenScale)
+			low, borrow := bits.Sub64(low, roundingAddend, 0)
+			filter.productEnds[index].high, filter.productEnds[index].low = high-borrow, low
+		}
+	}
+	return filter
+}
+
+func (f *trimFilter) acceptsOrder(order *book.Size) bool {
+	_, isOlder := bits.Sub64(order.Sequence, f.tieSequenceMin, 0)
+	end := &f.productEnds[isOlder&1^1]
+	high, low := bits.Mul64(min(order.HoldPrice, f.priceMax), order.Remaining)
+	_, borrow := bits.Sub64(low, end.low, 0)
+	_, borrow = bits.Sub64(high, end.high, borrow)
+	return borrow != 0
+}
+
+// listUpTo returns, sorted, the orders in one of each stride slots that do not exceed threshold and whose side can lose any.
+func (s *trimSelector) listUpTo(threshold trimCandidate, stride int) (lists trimLists) {
+	filters := new([math.MaxUint8 + 1][2]trimFilter)
+	for market := range s.markets {
+		for side := range protocol.Sell + 1 {
+			filters[market][side] = s.markets[market].newFilter(side, threshold)
+		}
+	}
+	sizes := s.book.ListSizes()
+	visitCount := (len(sizes) + stride - 1) / stride
+	parts := make([]trimLists, visitCount/trimSlotsPerTask+1)
 	dense.ProcessInParallel(visitCount, trimSlotsPerTask, func(first, end int) {
-		var part []trimCandidate
+		part := &parts[first/trimSlotsPerTask]
 		for index := first; index < end; index++ {
-			slot := book.Slot(index * stride)
+			slot := index
 			if stride > 1 {
-				slot += book.Slot(int(dense.HashWords(s.salt, uint64(index))) % min(stride, s.book.CountSlots()-index*stride))
+				slot = index*stride + int(dense.HashWords(s.salt, uint64(index)))%min(stride, len(sizes)-index*stride)
 			}
-			order := s.book.Get(slot)
-			market := &s.markets[order.Market]
-			if order.Remaining == 0 || market.closableCounts[order.Side] == 0 {
-				continue
-			}
-			coinAmount := market.computeOrderSize(order, market.referencePrice)
-			bySize := compareFractions(coinAmount, market.bondPrice, threshold.coinAmount, threshold.bondPrice)
-			if bySize < 0 || bySize == 0 && order.Sequence >= threshold.sequence {
-				part = append(part, trimCandidate{coinAmount, market.bondPrice, order.Sequence, slot, order.Market, order.Side})
+			if order := &sizes[slot]; filters[order.Market][order.Side&1].acceptsOrder(order) && order.Remaining > 0 {
+				market := &s.markets[order.Market]
+				entry := dense.AppendElement(&part[market.Coin])
+				entry.Major, entry.Minor, entry.Value = market.computeOrderSize(order), ^order.Sequence, uint32(slot)
 			}
 		}
-		parts[first/trimSlotsPerTask] = part
 	})
-	return slices.Concat(parts...)
+	var sortTasks []func()
+	entryCount := 0
+	for coin := range lists {
+		coinParts := make([][]dense.SortEntry, len(parts))
+		for index := range parts {
+			coinParts[index] = parts[index][coin]
+			entryCount += len(coinParts[index])
+		}
+		sortTasks = append(sortTasks, func() {
+			lists[coin] = slices.Concat(coinParts...)
+			dense.SortEntries(lists[coin])
+		})
+	}
+	dense.RunTasks(entryCount, sortTasks...)
+	return lists
 }
 
-// selectClosable returns, in ascending order, the countMax smallest of candidates that their sides can lose. It sorts only those.
-func (s *trimSelector) selectClosable(candidates []trimCandidate, countMax int) []trimCandidate {
-	counts := make([][2]int, len(s.markets))
-	for index := range candidates {
-		counts[candidates[index].market][candidates[index].side]++
+// selectClosable returns, in ascending order, the countMax smallest of lists that their sides can lose, and the last of those.
+// Each candidate stands for stride orders.
+func (s *trimSelector) selectClosable(lists trimLists, stride, countMax int) (selected []book.Slot, last trimCandidate) {
+	type cursor struct {
+		entries   []dense.SortEntry
+		bondPrice uint64
 	}
-	selected, restricted := candidates[:0], make([][2][]trimCandidate, len(s.markets))
-	for _, candidate := range candidates {
-		count, side := counts[candidate.market][candidate.side], &restricted[candidate.market][candidate.side]
-		if min(count, countMax) <= s.markets[candidate.market].closableCounts[candidate.side] {
-			selected = append(selected, candidate)
-		} else {
-			*side = append(slices.Grow(*side, count-len(*side)), candidate)
+	describeNext := func(c *cursor) trimCandidate {
+		return trimCandidate{c.entries[0].Major, c.bondPrice, ^c.entries[0].Minor}
+	}
+	var cursors []cursor
+	sizes := s.book.ListSizes()
+	for _, list := range lists {
+		if closable := s.takeClosable(list, stride, countMax); len(closable) > 0 {
+			cursors = append(cursors, cursor{closable, s.markets[sizes[closable[0].Value].Market].bondPrice})
 		}
 	}
-	for market := range restricted {
-		for side, sideCandidates := range restricted[market] {
-			selected = append(selected, s.keepSmallest(sideCandidates, s.markets[market].closableCounts[side])...)
-		}
-	}
-	selected = s.keepSmallest(selected, countMax)
-	slices.SortFunc(selected, compareTrimCandidates)
-	return selected
-}
-
-// keepSmallest moves the count smallest of candidates to its start with quickselect, and returns them.
-func (s *trimSelector) keepSmallest(candidates []trimCandidate, count int) []trimCandidate {
-	for first, end := 0, len(candidates); first < count && count < end; {
-		pivotIndex := first + int(dense.HashWords(s.salt, uint64(end-first)))%(end-first)
-		candidates[pivotIndex], candidates[end-1] = candidates[end-1], candidates[pivotIndex]
-		boundary := first
-		for index, pivot := first, candidates[end-1]; index < end; index++ {
-			if compareTrimCandidates(candidates[index], pivot) <= 0 {
-				candidates[index], candidates[boundary] = candidates[boundary], candidates[index]
-				boundary++
+	for selected = make([]book.Slot, 0, min(countMax, len(sizes))); len(cursors) > 0 && len(selected) < countMax; {
+		smallest := 0
+		for index := 1; index < len(cursors); index++ {
+			if compareTrimCandidates(describeNext(&cursors[index]), describeNext(&cursors[smallest])) < 0 {
+				smallest = index
 			}
 		}
-		if boundary <= count {
-			first = boundary
-		} else {
-			end = boundary - 1 // The pivot is not needed.
+		next := &cursors[smallest]
+		selected, last = append(selected, book.Slot(next.entries[0].Value)), describeNext(next)
+		if next.entries = next.entries[1:]; len(next.entries) == 0 {
+			cursors = slices.Delete(cursors, smallest, smallest+1)
 		}
 	}
-	return candidates[:min(count, len(candidates))]
+	return selected, last
 }
 
-// takeClosable returns the first countMax of a sorted sample that their sides can lose.
-func (s *trimSelector) takeClosable(sorted []trimCandidate, countMax int) (taken []trimCandidate) {
-	takenCounts := make([][2]int, len(s.markets))
+// takeClosable returns the first countMax of sorted that their sides can lose, if each stands for stride orders.
+func (s *trimSelector) takeClosable(sorted []dense.SortEntry, stride, countMax int) []dense.SortEntry {
+	var takenCounts [protocol.MarketsMax][2]int
+	sizes, taken := s.book.ListSizes(), make([]dense.SortEntry, 0, min(countMax, len(sorted)))
 	for index := 0; index < len(sorted) && len(taken) < countMax; index++ {
-		candidate := sorted[index]
-		takenCount := &takenCounts[candidate.market][candidate.side]
-		if *takenCount += trimSampleStride; *takenCount <= s.markets[candidate.market].closableCounts[candidate.side] {
-			taken = append(taken, candidate)
+		order := &sizes[sorted[index].Value]
+		takenCount := &takenCounts[order.Market][order.Side]
+		if *takenCount += stride; *takenCount <= s.markets[order.Market].closableCounts[order.Side] {
+			taken = append(taken, sorted[index])
 		}
 	}
 	return taken

@@ -25,7 +25,7 @@ func newTrimSelector(orderCount, marketCount int, getQuantity func(slot int) uin
 	selector.book.FinishModifications()
 	for index := range marketCount {
 		selector.markets = append(selector.markets, trimMarket{
-			market: &market{tokenScale: 1_000}, referencePrice: 1_000, bondPrice: uint64(3 + index%2),
+			market: &market{Market: protocol.Market{Coin: protocol.AssetID(index % 2)}, tokenScale: 1_000}, referencePrice: 1_000, bondPrice: uint64(3 + index%2),
 			closableCounts: [2]int{protocol.Sell: selector.book.CountSideOrders(protocol.MarketID(index), protocol.Sell) / 2},
 		})
 	}
@@ -44,15 +44,20 @@ func TestSelectionOfTheSmallestOrdersDoesNotDependOnTheSample(t *testing.T) {
 		"small_protected_market": func(slot int) uint64 { return 1 + 100*uint64(slot%marketCount) + random.Uint64N(50) },
 	} {
 		selector := newTrimSelector(orderCount, marketCount, getQuantity)
-		var sorted, expected []trimCandidate
-		for slot, order := range selector.book.All() {
-			sorted = append(sorted, trimCandidate{order.Remaining, selector.markets[order.Market].bondPrice, order.Sequence, slot, order.Market, order.Side})
+		var sorted, expected []book.Slot
+		for slot := range selector.book.All() {
+			sorted = append(sorted, slot)
 		}
-		slices.SortFunc(sorted, compareTrimCandidates)
+		describeSlot := func(slot book.Slot) trimCandidate {
+			order := selector.book.Get(slot)
+			return trimCandidate{order.Remaining, selector.markets[order.Market].bondPrice, order.Sequence}
+		}
+		slices.SortFunc(sorted, func(a, b book.Slot) int { return compareTrimCandidates(describeSlot(a), describeSlot(b)) })
 		var takenCounts [marketCount]int
-		for _, candidate := range sorted {
-			if takenCounts[candidate.market]++; takenCounts[candidate.market] <= orderCount/marketCount/2 {
-				expected = append(expected, candidate)
+		for _, slot := range sorted {
+			market := selector.book.Get(slot).Market
+			if takenCounts[market]++; takenCounts[market] <= orderCount/marketCount/2 {
+				expected = append(expected, slot)
 			}
 		}
 		for _, count := range []int{1, 700, 10_000, len(expected)} {
@@ -74,10 +79,31 @@ func TestNoPlacementOfLargeOrdersMisleadsTheSample(t *testing.T) {
 			}
 			return uint64(1 + slot*7919%orderCount)
 		})
-		sample := selector.listUpTo(noTrimThreshold, trimSampleStride)
-		slices.SortFunc(sample, compareTrimCandidates)
-		if count := len(selector.listUpTo(sample[trimSampleMargin], 1)); count > orderCount/4 {
+		_, threshold := selector.selectClosable(selector.listUpTo(noTrimThreshold, trimSampleStride), trimSampleStride, trimSampleMargin+1)
+		if count := len(selector.listUpTo(threshold, 1)[0]); count > orderCount/4 {
 			t.Errorf("the scan for one order collects %d of %d", count, orderCount)
+		}
+	}
+}
+
+func TestTrimFilterAgreesWithTheExactComparison(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	drawAmount := func() uint64 { return 1 + random.Uint64N(protocol.AmountMax>>[]int{0, 30, 50, 57}[random.IntN(4)]) }
+	for range 200_000 {
+		terms := trimMarket{
+			market:         &market{tokenScale: protocol.ComputeScale(uint8(random.IntN(13)))},
+			referencePrice: drawAmount(), bondPrice: drawAmount(), closableCounts: [2]int{1, 1},
+		}
+		order := book.Size{HoldPrice: drawAmount(), Remaining: drawAmount(), Sequence: 2, Side: protocol.Side(random.IntN(2))}
+		candidate := trimCandidate{terms.computeOrderSize(&order), terms.bondPrice, order.Sequence}
+		threshold := trimCandidate{max(1, candidate.coinAmount) - 1 + random.Uint64N(3), terms.bondPrice, 1 + random.Uint64N(3)}
+		if random.IntN(2) == 0 { // The threshold is of another coin.
+			threshold.bondPrice = drawAmount()
+			threshold.coinAmount = protocol.MulDivFloor(threshold.coinAmount, threshold.bondPrice, terms.bondPrice) + random.Uint64N(2)
+		}
+		filter := terms.newFilter(order.Side, threshold)
+		if expected := compareTrimCandidates(candidate, threshold) <= 0; filter.acceptsOrder(&order) != expected {
+			t.Fatalf("the filter of %+v for %+v does not return %t for %+v", terms, threshold, expected, order)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package exchange
 import (
 	"math"
 
-	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -45,19 +44,5 @@ func (x *executor) trimSides(keptCount int, countKeptOrders func(protocol.Market
 	if closableCount == 0 {
 		return
 	}
-	closed := selector.selectSmallest(min(closableCount, x.book.Len()-keptCount))
-	slots := make([]book.Slot, len(closed))
-	for index := range closed {
-		slots[index] = closed[index].slot
-	}
-	x.closeOrders(slots, protocol.ReasonBookFull)
-}
-
-// computeOrderSize returns the coins that order counts at. An ask counts at no more than referencePrice, since
-// its own price costs nothing.
-func (m *market) computeOrderSize(order *book.Order, referencePrice uint64) uint64 {
-	if order.Side == protocol.Buy {
-		return m.computeValueCeil(order.GetHoldPrice(), order.Remaining)
-	}
-	return m.computeValueFloor(min(order.Price, referencePrice), order.Remaining)
+	x.closeOrders(selector.selectSmallest(min(closableCount, x.book.Len()-keptCount)), protocol.ReasonBookFull)
 }
