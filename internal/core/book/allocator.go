@@ -16,20 +16,25 @@ type slotAllocator struct {
 	lowestEmpty Slot
 }
 
-// searchLowestEmpty follows the occupation of lowestEmpty.
-func (a *slotAllocator) searchLowestEmpty() Slot {
-	if wordIndex := a.lowestEmpty / 64; ^a.levels[0][wordIndex] != 0 { // Every lower word is full.
-		return wordIndex*64 + Slot(bits.TrailingZeros64(^a.levels[0][wordIndex]))
+// findEmpty returns the lowest empty slot from first on. It climbs only until a word has one.
+func (a *slotAllocator) findEmpty(first Slot) Slot {
+	depth, index := 0, uint(first)
+	emptyBits := ^a.getWord(0, index/64) >> (index % 64)
+	for emptyBits == 0 {
+		depth, index = depth+1, index/64+1
+		emptyBits = ^a.getWord(depth, index/64) >> (index % 64)
 	}
-	index := 0
-	for depth := allocatorDepth - 1; depth >= 0; depth-- {
-		offset := 0
-		if words := a.levels[depth]; index < len(words) {
-			offset = bits.TrailingZeros64(^words[index])
-		}
-		index = index*64 + offset
+	for index += uint(bits.TrailingZeros64(emptyBits)); depth > 0; depth-- {
+		index = index*64 + uint(bits.TrailingZeros64(^a.getWord(depth-1, index)))
 	}
 	return Slot(index)
+}
+
+func (a *slotAllocator) getWord(depth int, wordIndex uint) uint64 {
+	if words := a.levels[depth]; wordIndex < uint(len(words)) {
+		return words[wordIndex]
+	}
+	return 0
 }
 
 func (a *slotAllocator) markOccupied(slot Slot) {
@@ -44,7 +49,7 @@ func (a *slotAllocator) markOccupied(slot Slot) {
 		}
 	}
 	if slot == a.lowestEmpty {
-		a.lowestEmpty = a.searchLowestEmpty()
+		a.lowestEmpty = a.findEmpty(slot)
 	}
 }
 

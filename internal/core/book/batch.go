@@ -114,7 +114,10 @@ func (b *Book) runIDPass(work *batch) {
 func (b *Book) runSlotPass(work *batch) {
 	var queue dense.PrefetchQueue
 	queue.ProcessInStages(0, work.count,
-		func(step int) { dense.Prefetch(&queue, b.Get(work.getEntry(step).slot)) },
+		func(step int) {
+			dense.Prefetch(&queue, b.Get(work.getEntry(step).slot))
+			b.prefetchSlotRecords(&queue, work.getEntry(step).slot)
+		},
 		func(step int) { b.updateSlots(work.getEntry(step), work.isUndo) })
 }
 

@@ -19,9 +19,11 @@ type levelKey struct {
 
 func (k levelKey) computeHash() dense.KeyHash { return dense.HashWords(k.price, k.ladder) }
 
-func (o *Order) getLevelKey() levelKey {
-	return levelKey{o.Price, uint64(o.Market)<<8 | uint64(o.Side)}
+func newLevelKey(market protocol.MarketID, side protocol.Side, price uint64) levelKey {
+	return levelKey{price, uint64(market)<<8 | uint64(side)}
 }
+
+func (o *Order) getLevelKey() levelKey { return newLevelKey(o.Market, o.Side, o.Price) }
 
 // level is the queue of the orders at one price on one side of one market.
 type level struct {

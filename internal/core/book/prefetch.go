@@ -29,9 +29,8 @@ func (p *Prediction) AddRemoval(account AccountID, id uint64) {
 
 // AddInsertion predicts the insertion of account's request, which need not be valid.
 func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrder) {
-	order := Order{Account: account, ID: request.ID, Market: request.Market, Side: request.Side, Price: request.Price}
-	p.insertedHash = order.getKey().computeHash()
-	p.levelHash = order.getLevelKey().computeHash()
+	p.insertedHash = orderKey{uint64(account), request.ID}.computeHash()
+	p.levelHash = newLevelKey(request.Market, request.Side, request.Price).computeHash()
 	p.account, p.market = account, request.Market
 }
 
@@ -44,7 +43,7 @@ func (b *Book) PrefetchEntries(queue *dense.PrefetchQueue, p *Prediction) {
 		b.slotByID.Prefetch(queue, p.insertedHash)
 		b.levels.idByKey.Prefetch(queue, p.levelHash)
 	}
-	b.accounts.lists.PrefetchHeaders(queue, int(p.account), 1)
+	b.PrefetchAccountHeader(queue, p.account)
 }
 
 // PrefetchRecords loads the account's lists, the removed order and the level of the inserted one.
@@ -53,7 +52,7 @@ func (b *Book) PrefetchRecords(queue *dense.PrefetchQueue, p *Prediction) {
 	if slot, found := b.slotByID.Predict(p.removedHash); found {
 		p.removedSlot = Slot(slot)
 		dense.Prefetch(queue, b.getNode(p.removedSlot))
-		b.allocator.prefetchSlot(queue, p.removedSlot)
+		b.prefetchSlotRecords(queue, p.removedSlot)
 	}
 	if id, found := b.levels.idByKey.Predict(p.levelHash); found {
 		p.level, p.hasLevel = levelID(id), true
@@ -82,6 +81,32 @@ func (b *Book) PrefetchNeighbours(queue *dense.PrefetchQueue, p *Prediction) {
 // PrefetchCountMax is the number of orders whose cache misses one flush of a dense.PrefetchQueue overlaps.
 const PrefetchCountMax = 32
 
+// PrefetchQuotes loads what the insertion of up to PrefetchCountMax quotes modifies, except the lists of account. They have
+// the market and the side of first, and consecutive ids from its id on. It flushes queue.
+func (b *Book) PrefetchQuotes(queue *dense.PrefetchQueue, account AccountID, first *protocol.PlaceOrder, quotes []protocol.Quote) {
+	var levelHashes [PrefetchCountMax]dense.KeyHash
+	for index := range quotes {
+		levelHashes[index] = newLevelKey(first.Market, first.Side, quotes[index].Price).computeHash()
+		b.levels.idByKey.Prefetch(queue, levelHashes[index])
+	}
+	for index, slot := 0, b.allocator.lowestEmpty; index < len(quotes); index++ {
+		b.slotByID.Prefetch(queue, orderKey{uint64(account), first.ID + uint64(index)}.computeHash())
+		if int(slot) < len(b.sizes) {
+			dense.Prefetch(queue, b.getNode(slot))
+			dense.Prefetch(queue, &b.sizes[slot])
+			slot = b.allocator.findEmpty(slot + 1)
+		}
+	}
+	queue.Flush()
+	ids := make([]levelID, 0, PrefetchCountMax)
+	for _, hash := range levelHashes[:len(quotes)] {
+		if id, found := b.levels.idByKey.Predict(hash); found {
+			ids = append(ids, levelID(id))
+		}
+	}
+	b.prefetchNewest(queue, ids)
+}
+
 // PrefetchOrders is the first stage of loading what the removal of slots modifies. PrefetchIndexEntries and PrefetchAccountLists follow.
 func (b *Book) PrefetchOrders(queue *dense.PrefetchQueue, slots []Slot) {
 	for _, slot := range slots {
@@ -93,10 +118,15 @@ func (b *Book) PrefetchOrders(queue *dense.PrefetchQueue, slots []Slot) {
 func (b *Book) PrefetchIndexEntries(queue *dense.PrefetchQueue, slot Slot) {
 	node := b.getNode(slot)
 	b.slotByID.Prefetch(queue, node.getKey().computeHash())
-	b.accounts.lists.PrefetchHeaders(queue, int(node.Account), 1)
 	b.prefetchLevelOf(queue, node)
 	b.prefetchLinkedNodes(queue, node)
+	b.prefetchSlotRecords(queue, slot)
+}
+
+// prefetchSlotRecords loads what fillSlot and clearSlot modify besides the node.
+func (b *Book) prefetchSlotRecords(queue *dense.PrefetchQueue, slot Slot) {
 	b.allocator.prefetchSlot(queue, slot)
+	dense.Prefetch(queue, &b.sizes[slot])
 }
 
 func (b *Book) prefetchLevelOf(queue *dense.PrefetchQueue, node *node) {
@@ -111,6 +141,11 @@ func (b *Book) prefetchLinkedNodes(queue *dense.PrefetchQueue, node *node) {
 			dense.Prefetch(queue, &b.getNode(neighbour).nodeLinks)
 		}
 	}
+}
+
+// PrefetchAccountHeader loads what PrefetchAccountLists reads.
+func (b *Book) PrefetchAccountHeader(queue *dense.PrefetchQueue, account AccountID) {
+	b.accounts.lists.PrefetchHeaders(queue, int(account), 1)
 }
 
 // PrefetchAccountLists loads the ends of the lists of account's orders.
@@ -140,12 +175,11 @@ func (b *Book) AppendBest(queue *dense.PrefetchQueue, slots []Slot, market proto
 	return slots
 }
 
-// prefetchNewest loads the newest order of each of ids.
-func (b *Book) prefetchNewest(ids []levelID) {
-	var queue dense.PrefetchQueue
-	b.levels.prefetchLevels(&queue, ids)
+// prefetchNewest loads the newest order of each of ids, and flushes queue.
+func (b *Book) prefetchNewest(queue *dense.PrefetchQueue, ids []levelID) {
+	b.levels.prefetchLevels(queue, ids)
 	for _, id := range ids {
-		dense.Prefetch(&queue, b.getNode(b.levels.get(id).newest))
+		dense.Prefetch(queue, b.getNode(b.levels.get(id).newest))
 	}
 	queue.Flush()
 }

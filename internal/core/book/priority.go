@@ -47,7 +47,7 @@ func (b *Book) FindNextBetter(slot Slot) Slot {
 	}
 	ids := b.levels.ladders[node.Market][node.Side].flush().listBelow(computeRank(node.Side, node.Price))
 	if len(ids)%levelsPerPrefetch == 0 { // Callers usually continue to the better levels.
-		b.prefetchNewest(ids[max(0, len(ids)-levelsPerPrefetch):])
+		b.prefetchNewest(new(dense.PrefetchQueue), ids[max(0, len(ids)-levelsPerPrefetch):])
 	}
 	return b.findNewestOfLast(ids)
 }
@@ -71,7 +71,7 @@ func (b *Book) AppendNextBetter(slots []Slot, slot Slot) []Slot {
 		if len(ids) == 0 {
 			ids = b.levels.ladders[node.Market][node.Side].flush().listBelow(computeRank(node.Side, node.Price))
 			ids = ids[max(0, len(ids)-PrefetchCountMax):]
-			b.prefetchNewest(ids)
+			b.prefetchNewest(new(dense.PrefetchQueue), ids)
 		}
 		if last := len(ids) - 1; last >= 0 {
 			slot, ids = b.levels.get(ids[last]).newest, ids[:last]

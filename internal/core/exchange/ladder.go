@@ -1,8 +1,8 @@
 package exchange
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
@@ -23,47 +23,76 @@ func (x *executor) replaceLadder(request *protocol.ReplaceLadder) protocol.Reaso
 	// Each visited order closes or takes a quote, so the visits need no budget.
 	x.cancelledSlots = x.book.AppendByAccount(x.cancelledSlots[:0], x.sender.account, request.Market)
 	slices.Reverse(x.cancelledSlots) // The oldest order at a price takes its quote.
-	closed := x.cancelledSlots[:0]
+	closed, sides := x.cancelledSlots[:0], newLadderSides(request, result.Outcomes)
 	for _, slot := range x.cancelledSlots {
-		if !x.tryKeepQuote(slot, request, result.Outcomes) {
+		if order := x.book.Get(slot); !x.tryKeepQuote(slot, order, &sides[order.Side]) {
 			closed = append(closed, slot)
 		}
 	}
 	x.closeOrders(closed, protocol.ReasonReplaced)
 	result.ClosedCount = len(closed)
-	for index := range result.Outcomes {
-		if index%book.PrefetchCountMax == 0 {
-			x.prefetchQuotes(request, result.Outcomes, index)
-		}
-		if result.Outcomes[index].Status == protocol.QuotePlaced {
-			result.Outcomes[index] = x.placeQuote(request.GetOrder(index))
-		}
+	for side := range sides {
+		x.placeQuotes(&sides[side])
 	}
 	x.events.Ladders = append(dense.Reserve(x.events.Ladders), result)
 	return protocol.ReasonNone
 }
 
-// findQuote returns the index of the quote of request with side and price.
-func findQuote(request *protocol.ReplaceLadder, side protocol.Side, price uint64) (index int, found bool) {
-	if side == protocol.Buy {
-		return slices.BinarySearchFunc(request.Bids, price, func(bid protocol.Quote, price uint64) int { return cmp.Compare(price, bid.Price) })
-	}
-	index, found = slices.BinarySearchFunc(request.Asks, price, func(ask protocol.Quote, price uint64) int { return cmp.Compare(ask.Price, price) })
-	return len(request.Bids) + index, found
+// ladderSide is the bids or the asks of a ladder, best first.
+type ladderSide struct {
+	quotes []protocol.Quote
+	// outcomes has the status protocol.QuotePlaced for each quote that still needs an order.
+	outcomes []protocol.QuoteOutcome
+	firstID  uint64
+	// order is the latest result of selectOrder.
+	order protocol.PlaceOrder
+	// searchIndex is where the latest findQuote ended.
+	searchIndex int
 }
 
-// tryKeepQuote reports whether the order in slot stays open for a quote of request. If so, it sets that quote's outcome.
-func (x *executor) tryKeepQuote(slot book.Slot, request *protocol.ReplaceLadder, outcomes []protocol.QuoteOutcome) bool {
-	order := x.book.Get(slot)
-	index, found := findQuote(request, order.Side, order.Price)
-	if !found || outcomes[index].Status != protocol.QuotePlaced || order.HasStop() || order.ExpiryHeight != 0 { // A time implies a height.
+func newLadderSides(request *protocol.ReplaceLadder, outcomes []protocol.QuoteOutcome) (sides [2]ladderSide) {
+	firstIndex := 0
+	for side, quotes := range [...][]protocol.Quote{protocol.Buy: request.Bids, protocol.Sell: request.Asks} {
+		sides[side].order = protocol.PlaceOrder{Market: request.Market, Side: protocol.Side(side), TimeInForce: request.TimeInForce}
+		sides[side].quotes, sides[side].outcomes, sides[side].firstID = quotes, outcomes[firstIndex:][:len(quotes)], request.FirstID+uint64(firstIndex)
+		firstIndex += len(quotes)
+	}
+	return sides
+}
+
+// selectOrder returns the order that the quote at index places. The result is valid until the next call.
+func (s *ladderSide) selectOrder(index int) *protocol.PlaceOrder {
+	s.order.ID, s.order.Price, s.order.Quantity = s.firstID+uint64(index), s.quotes[index].Price, s.quotes[index].Quantity
+	return &s.order
+}
+
+// findQuote returns the index of the quote at price. The orders of the previous ladder rest best first, so the
+// result is usually just after the previous one.
+func (s *ladderSide) findQuote(price uint64) (index int, found bool) {
+	isAtOrAfterPrice := func(index int) bool {
+		return index == len(s.quotes) || isWithinLimitPrice(s.order.Side, price, s.quotes[index].Price)
+	}
+	if index = s.searchIndex; !isAtOrAfterPrice(index) {
+		index++
+	}
+	if !isAtOrAfterPrice(index) || (index > 0 && isAtOrAfterPrice(index-1)) {
+		index = sort.Search(len(s.quotes), isAtOrAfterPrice)
+	}
+	s.searchIndex = index
+	return index, index < len(s.quotes) && s.quotes[index].Price == price
+}
+
+// tryKeepQuote reports whether order, which is in slot, stays open for a quote of side. If so, it sets that quote's outcome.
+func (x *executor) tryKeepQuote(slot book.Slot, order *book.Order, side *ladderSide) bool {
+	index, found := side.findQuote(order.Price)
+	if !found || side.outcomes[index].Status != protocol.QuotePlaced || order.HasStop() || order.ExpiryHeight != 0 { // A time implies a height.
 		return false
 	}
-	switch quote := request.GetOrder(index); {
+	switch quote := side.selectOrder(index); {
 	case quote.Quantity == order.Remaining:
-		outcomes[index] = protocol.QuoteOutcome{OrderID: order.ID, Status: protocol.QuoteKept}
-	case quote.Quantity < order.Remaining && x.validateOrder(&quote, x.listExemptions(&quote, order)) == protocol.ReasonNone:
-		outcomes[index] = protocol.QuoteOutcome{OrderID: order.ID, Status: protocol.QuoteReduced}
+		side.outcomes[index] = protocol.QuoteOutcome{OrderID: order.ID, Status: protocol.QuoteKept}
+	case quote.Quantity < order.Remaining && x.validateOrder(quote, x.listExemptions(quote, order)) == protocol.ReasonNone:
+		side.outcomes[index] = protocol.QuoteOutcome{OrderID: order.ID, Status: protocol.QuoteReduced}
 		x.reduceOrder(slot, order.Remaining-quote.Quantity).IsAmendedInPlace = true
 	default:
 		return false
@@ -71,9 +100,62 @@ func (x *executor) tryKeepQuote(slot book.Slot, request *protocol.ReplaceLadder,
 	return true
 }
 
-func (x *executor) placeQuote(quote protocol.PlaceOrder) protocol.QuoteOutcome {
-	x.failedVisits.allowanceUsed = 0 // Each quote counts as one operation.
-	if reason := x.placeOrder(&quote, inheritedTerms{}); reason != protocol.ReasonNone {
+// placeQuotes has the result of placeQuote for each quote of side that needs an order. If they can rest together, it checks
+// and updates the balance and the limit once (journal/ladder-batches.md).
+func (x *executor) placeQuotes(side *ladderSide) {
+	canRestTogether := x.canRestTogether(side)
+	var heldAsset protocol.AssetID
+	var heldAmount uint64
+	for index := range side.quotes {
+		if index%book.PrefetchCountMax == 0 {
+			x.prefetchQuotes(side, index)
+		}
+		if side.outcomes[index].Status != protocol.QuotePlaced {
+			continue
+		}
+		x.failedVisits.allowanceUsed = 0 // Each quote counts as one operation.
+		quote := side.selectOrder(index)
+		if !canRestTogether || x.validateOrder(quote, sizeExemptions{}) != protocol.ReasonNone || x.book.Find(x.sender.account, quote.ID) != book.NoSlot {
+			side.outcomes[index] = x.placeQuote(quote)
+			continue
+		}
+		order := x.initializeTaker(quote)
+		asset, amount := x.computeOrderHold(order)
+		heldAsset, heldAmount = asset, heldAmount+amount
+		x.book.Insert(order)
+		x.indexRecentOrder(order)
+		x.orderCount++
+		x.emitOrder(order, protocol.ReasonNone).IsNew = true
+		side.outcomes[index].OrderID = quote.ID
+	}
+	if heldAmount > 0 {
+		x.accounts.holdFunds(x.sender.account, heldAsset, heldAmount)
+	}
+}
+
+// canRestTogether reports whether placeOrder would rest each valid quote of side with a free id, and do nothing else. Each
+// bound on the held funds is monotonic, so what admits their sum admits each in turn.
+func (x *executor) canRestTogether(side *ladderSide) bool {
+	if len(side.quotes) < 2 || x.sender.account == noAccount || x.checkPlacementConditions() != protocol.ReasonNone {
+		return false
+	}
+	best, market := x.initializeTaker(side.selectOrder(0)), &x.markets[side.order.Market]
+	asset, _ := x.computeOrderHold(best)
+	var sum uint64
+	for index, quote := range side.quotes {
+		if side.outcomes[index].Status == protocol.QuotePlaced {
+			_, amount := market.computeHold(best.Side, quote.Price, quote.Quantity)
+			sum = min(sum+amount, unaffordable)
+		}
+	}
+	if sum > x.accounts.getBalance(best.Account, asset).Available || x.wouldTrade(best) {
+		return false
+	}
+	return best.Side == protocol.Sell || (x.computeHolderFee(best.Account, market.Token) == 0 && x.assessBid(best, asset, sum).isAdmissible())
+}
+
+func (x *executor) placeQuote(quote *protocol.PlaceOrder) protocol.QuoteOutcome {
+	if reason := x.placeOrder(quote, inheritedTerms{}); reason != protocol.ReasonNone {
 		return protocol.QuoteOutcome{OrderID: quote.ID, Status: protocol.QuoteRejected, Reason: reason}
 	}
 	accepted := &x.events.Orders[len(x.events.Orders)-1]

@@ -127,28 +127,42 @@ func (x *executor) updateHeldValueMax() {
 	x.heldValueMax = min(x.heldValueMax, staleValueMax)
 }
 
+// bidAssessment compares a new bid with the bounds on the held coins.
+type bidAssessment struct {
+	isWithinShare, isWithinLimit bool
+	// heldValue and marketExcess include the bid.
+	heldValue, marketExcess uint64
+}
+
+func (a bidAssessment) isAdmissible() bool { return a.isWithinShare && a.isWithinLimit }
+
+// assessBid modifies nothing. bid would hold amount of coin.
+func (x *executor) assessBid(bid *book.Order, coin protocol.AssetID, amount uint64) (result bidAssessment) {
+	getAccountHeld := func(asset protocol.AssetID) uint64 { return x.accounts.getBalance(bid.Account, asset).Held }
+	result.isWithinShare = x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
+	result.heldValue = x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
+	if !bid.HasStop() {
+		result.marketExcess = x.computeMarketExcess(bid.Market, amount)
+	}
+	result.isWithinLimit = result.heldValue <= x.heldValueMax && result.marketExcess == 0
+	return result
+}
+
 // admitBid returns why bid, which holds amount of coin, cannot rest. Otherwise it displaces the bids that
 // have to close for it. An admitted bid keeps the held value within the limit, so it never causes an eviction.
 func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint64) protocol.Reason {
-	getAccountHeld := func(asset protocol.AssetID) uint64 { return x.accounts.getBalance(bid.Account, asset).Held }
-	isWithinShare := x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
-	heldValue := x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
-	var marketExcess uint64
-	if !bid.HasStop() {
-		marketExcess = x.computeMarketExcess(bid.Market, amount)
-	}
-	isWithinLimit := heldValue <= x.heldValueMax && marketExcess == 0
-	if !isWithinLimit && isWithinShare && x.rules.HasDisplacement && !bid.HasStop() {
-		isWithinLimit = x.tryDisplaceBids(bid, amount, marketExcess)
+	assessment := x.assessBid(bid, coin, amount)
+	if !assessment.isWithinLimit && assessment.isWithinShare && x.rules.HasDisplacement && !bid.HasStop() {
+		assessment.isWithinLimit = x.tryDisplaceBids(bid, amount, assessment.marketExcess)
 	}
 	switch {
-	case isWithinLimit && isWithinShare:
+	case assessment.isAdmissible():
 		return protocol.ReasonNone
-	case isWithinLimit:
+	case assessment.isWithinLimit:
 		return protocol.ReasonAccountLimit
-	case marketExcess > 0:
+	case assessment.marketExcess > 0:
 		return protocol.ReasonMarketLimit
-	case heldValue > x.admissionLimit:
+	case assessment.heldValue > x.admissionLimit:
 		return protocol.ReasonCustodyLimit
 	default:
 		return protocol.ReasonPriceStale

@@ -21,12 +21,17 @@ func (x *executor) closeOrder(slot book.Slot, cancelReason protocol.Reason) {
 func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) {
 	const eventsPerTask = 4096
 	if len(slots) < x.workLimits.concurrentClosureCountMin {
+		var pending fundsRelease
 		for batch := range slices.Chunk(slots, book.PrefetchCountMax) {
 			x.prefetchRemovals(batch)
 			for _, slot := range batch {
-				x.closeOrder(slot, cancelReason)
+				order := x.book.Get(slot)
+				x.addRelease(&pending, order)
+				x.emitOrder(order, cancelReason)
+				x.book.Remove(slot)
 			}
 		}
+		x.flushRelease(&pending)
 		return
 	}
 	x.book.RemoveAll(slots, func(removed *book.RemovedOrders) {
@@ -50,9 +55,35 @@ func (x *executor) closeOrders(slots []book.Slot, cancelReason protocol.Reason) 
 
 // releaseRemainder makes available the funds that order holds.
 func (x *executor) releaseRemainder(order *book.Order) {
+	var pending fundsRelease
+	x.addRelease(&pending, order)
+	x.flushRelease(&pending)
+}
+
+// fundsRelease sums the funds that consecutive orders release from one balance. The zero value is empty.
+type fundsRelease struct {
+	account book.AccountID
+	asset   protocol.AssetID
+	amount  uint64
+}
+
+// addRelease is releaseRemainder, except that the balance changes only at the next flushRelease.
+func (x *executor) addRelease(pending *fundsRelease, order *book.Order) {
 	asset, released := x.computeOrderHold(order)
-	x.releaseOrderFunds(order, asset, released)
+	if pending.account != order.Account || pending.asset != asset {
+		x.flushRelease(pending)
+		pending.account, pending.asset = order.Account, asset
+	}
+	pending.amount += released
+	x.recordBidRelease(order, released)
 	x.lowerRemainingPriorHeld(order, asset, released)
+}
+
+func (x *executor) flushRelease(pending *fundsRelease) {
+	if pending.amount > 0 {
+		x.accounts.releaseFunds(pending.account, pending.asset, pending.amount)
+		pending.amount = 0
+	}
 }
 
 func (x *executor) isOfThisBlock(order *book.Order) bool {

@@ -46,13 +46,7 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	if x.sender.account == noAccount {
 		return protocol.ReasonInsufficientBalance
 	}
-	order := &x.taker
-	*order = book.Order{
-		ID: request.ID, Sequence: x.orderCount + 1, Account: x.sender.account,
-		Market: request.Market, Side: request.Side, TimeInForce: request.TimeInForce, Type: request.Type, Stop: request.Stop,
-		Price: request.Price, Quantity: request.Quantity, Remaining: request.Quantity,
-	}
-	order.ExpiryHeight, order.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
+	order := x.initializeTaker(request)
 	if request.Type == protocol.MarketOrder {
 		if reason := x.convertMarketOrder(order, exemptions); reason != protocol.ReasonNone {
 			return reason
@@ -86,6 +80,16 @@ func (x *executor) placeOrder(request *protocol.PlaceOrder, inherited inheritedT
 	accepted := x.emitOrder(order, cancelReason)
 	accepted.IsNew, accepted.Price = true, request.Price
 	return protocol.ReasonNone
+}
+
+// initializeTaker returns x.taker as the sender's next order.
+func (x *executor) initializeTaker(request *protocol.PlaceOrder) *book.Order {
+	order := &x.taker
+	order.ID, order.Sequence, order.Account = request.ID, x.orderCount+1, x.sender.account
+	order.Market, order.Side, order.TimeInForce, order.Type, order.Stop = request.Market, request.Side, request.TimeInForce, request.Type, request.Stop
+	order.Price, order.Quantity, order.Remaining = request.Price, request.Quantity, request.Quantity
+	order.ExpiryHeight, order.ExpiryTimeMs = x.resolveExpiry(request.Deadline, request.ExpiryHeight)
+	return order
 }
 
 // isRefusal reports whether a bound of the exchange, and not the order's own terms, cancelled a remainder.

@@ -35,16 +35,10 @@ func (x *executor) prefetchInstructions(batch []instruction) {
 	queue.Flush()
 }
 
-// prefetchQuotes loads what placing a batch of the quotes of request, from first on, modifies.
-func (x *executor) prefetchQuotes(request *protocol.ReplaceLadder, outcomes []protocol.QuoteOutcome, first int) {
-	predictions := make([]book.Prediction, 0, book.PrefetchCountMax)
-	for index := first; index < min(first+book.PrefetchCountMax, len(outcomes)); index++ {
-		if quote := request.GetOrder(index); outcomes[index].Status == protocol.QuotePlaced {
-			predictions = append(predictions, book.Prediction{})
-			predictions[len(predictions)-1].AddInsertion(x.sender.account, &quote)
-		}
-	}
-	x.prefetchPredictions(predictions)
+// prefetchQuotes loads what placing a batch of the quotes of side, from first on, modifies outside the sender's account.
+func (x *executor) prefetchQuotes(side *ladderSide, first int) {
+	end := min(first+book.PrefetchCountMax, len(side.quotes))
+	x.book.PrefetchQuotes(&x.prefetches, x.sender.account, side.selectOrder(first), side.quotes[first:end])
 }
 
 // prefetchInsertions loads what placing up to book.PrefetchCountMax orders modifies.
@@ -55,17 +49,13 @@ func (x *executor) prefetchInsertions(orders []book.Order) {
 		predictions[index].AddInsertion(order.Account, &protocol.PlaceOrder{ID: order.ID, Market: order.Market, Side: order.Side, Price: order.Price})
 		x.accounts.balances.PrefetchHeaders(&x.prefetches, int(order.Account), 1)
 	}
-	x.prefetchPredictions(predictions)
+	x.prefetches.ProcessInStages(0, len(predictions),
+		func(index int) { x.book.PrefetchEntries(&x.prefetches, &predictions[index]) },
+		func(index int) { x.book.PrefetchRecords(&x.prefetches, &predictions[index]) })
 	for index := range orders {
 		x.accounts.balances.PrefetchValues(&x.prefetches, int(orders[index].Account))
 	}
 	x.prefetches.Flush()
-}
-
-func (x *executor) prefetchPredictions(predictions []book.Prediction) {
-	x.prefetches.ProcessInStages(0, len(predictions),
-		func(index int) { x.book.PrefetchEntries(&x.prefetches, &predictions[index]) },
-		func(index int) { x.book.PrefetchRecords(&x.prefetches, &predictions[index]) })
 }
 
 // makerPrefetch is the progress of prefetchMakers on one side of a market, in one block.
@@ -89,13 +79,17 @@ func (x *executor) prefetchRemovals(slots []book.Slot) {
 	queue := &x.prefetches
 	x.book.PrefetchOrders(queue, slots)
 	queue.Flush()
+	accounts, previous := make([]book.AccountID, 0, book.PrefetchCountMax), x.sender.account // The sender's is loaded.
 	for _, slot := range slots {
 		x.book.PrefetchIndexEntries(queue, slot)
-		x.accounts.balances.PrefetchHeaders(queue, int(x.book.Get(slot).Account), 1)
+		if account := x.book.Get(slot).Account; account != previous {
+			accounts, previous = append(accounts, account), account
+			x.book.PrefetchAccountHeader(queue, account)
+			x.accounts.balances.PrefetchHeaders(queue, int(account), 1)
+		}
 	}
 	queue.Flush()
-	for _, slot := range slots {
-		account := x.book.Get(slot).Account
+	for _, account := range accounts {
 		x.book.PrefetchAccountLists(queue, account)
 		x.accounts.balances.PrefetchValues(queue, int(account))
 	}

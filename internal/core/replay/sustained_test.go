@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -102,11 +103,16 @@ type loadShare struct {
 	percent float64
 }
 
-// produceMix returns a block with the transactions of shares in random order.
+// produceMix returns a block with the transactions of shares evenly interleaved.
 func (c *sustainedChain) produceMix(shares []loadShare) []byte {
-	var transactions []ledger.IncludedTransaction
+	type positionedTransaction struct {
+		ledger.IncludedTransaction
+		position float64
+	}
+	var transactions []positionedTransaction
 	for _, share := range shares {
 		byteCount, weight := int(share.percent*float64(ledger.ProfileFast.BlockBytesMax())/100), int(share.percent*float64(ledger.ProfileFast.BlockOperationsMax())/100)
+		first := len(transactions)
 		for {
 			trader, operations := share.draw()
 			transaction := c.producer.NewOperations(computeTraderAddress(trader), operations...)
@@ -116,12 +122,19 @@ func (c *sustainedChain) produceMix(shares []loadShare) []byte {
 			if weight -= protocol.SumWeights(transaction.Operations); min(byteCount, weight) < 0 {
 				break
 			}
-			transactions = append(transactions, transaction)
+			transactions = append(transactions, positionedTransaction{IncludedTransaction: transaction})
+		}
+		for index := range transactions[first:] {
+			transactions[first+index].position = float64(index) / float64(len(transactions)-first)
 		}
 	}
-	c.random.Shuffle(len(transactions), func(i, j int) { transactions[i], transactions[j] = transactions[j], transactions[i] })
+	slices.SortStableFunc(transactions, func(a, b positionedTransaction) int { return cmp.Compare(a.position, b.position) })
+	interleaved := make([]ledger.IncludedTransaction, len(transactions))
+	for index := range transactions {
+		interleaved[index] = transactions[index].IncludedTransaction
+	}
 	c.producer.ClockOffsetMs += int64(c.producer.IntervalMs) - ledger.DefaultIntervalMs
-	return c.producer.Produce(transactions...)
+	return c.producer.Produce(interleaved...)
 }
 
 func (c *sustainedChain) takeOrderIDs(count int) (firstID uint64) {
@@ -181,6 +194,29 @@ func (c *sustainedChain) newLadderSource(shape orderShape, quoteCount int) drawF
 			*sides[c.random.IntN(2)] = nil
 		}
 		return trader, []protocol.Operation{ladder}
+	}
+}
+
+// newMakerSource returns the ladders of the trader benchmark. Five of 60 makers send two thirds, the first market gets two
+// thirds, and a maker's consecutive ladders in a market share no price.
+func (c *sustainedChain) newMakerSource() drawFunc {
+	const makerCount, largeMakerCount, quoteCount = 60, 5, 100
+	var phases [makerCount][primaryMarketCount]int
+	return func() (int, []protocol.Operation) {
+		maker, ladder := c.random.IntN(largeMakerCount), protocol.ReplaceLadder{FirstID: c.takeOrderIDs(quoteCount)}
+		if c.random.IntN(3) == 0 {
+			maker = largeMakerCount + c.random.IntN(makerCount-largeMakerCount)
+		}
+		if c.random.IntN(3) == 0 {
+			ladder.Market = protocol.MarketID(1 + c.random.IntN(primaryMarketCount-1))
+		}
+		phases[maker][ladder.Market] ^= 1
+		shape := orderShape{offset: marketPrice/200 + phases[maker][ladder.Market], quantity: 50}
+		for distance := 0; distance < quoteCount; distance += 2 {
+			ladder.Bids = append(ladder.Bids, c.drawQuote(&shape, protocol.Buy, distance))
+			ladder.Asks = append(ladder.Asks, c.drawQuote(&shape, protocol.Sell, distance))
+		}
+		return maker, []protocol.Operation{ladder}
 	}
 }
 
@@ -324,7 +360,6 @@ func BenchmarkSustainedBlocks(b *testing.B) {
 	hugepage.AdviseHeap() // As in a node.
 	defer debug.SetGCPercent(debug.SetGCPercent(50))
 	c := newSustainedChain(b)
-	makers := orderShape{traderCount: 60, marketCount: primaryMarketCount, offset: marketPrice / 200, width: 100, quantity: 50}
 	traders := orderShape{allTokenTraderCount, 8_000, primaryMarketCount, 1, marketPrice / 25, 50}
 	scattered := orderShape{0, allTokenTraderCount, sustainedMarketCount, 1, marketPrice / 2, 50}
 	dust := orderShape{0, activeTraderCount, primaryMarketCount, 1, marketPrice / 2, 1}
@@ -334,8 +369,8 @@ func BenchmarkSustainedBlocks(b *testing.B) {
 		shares []loadShare
 	}{
 		// These two have 15,000 calls and 71,000 quotes a second, and 500 and 400,000.
-		{"peak", []loadShare{{c.newCallSource(traders), 7.5}, {c.newLadderSource(makers, 100), 13.3}}},
-		{"quotes", []loadShare{{c.newCallSource(traders), 0.25}, {c.newLadderSource(makers, 100), 75}}},
+		{"peak", []loadShare{{c.newCallSource(traders), 7.5}, {c.newMakerSource(), 13.3}}},
+		{"quotes", []loadShare{{c.newCallSource(traders), 0.25}, {c.newMakerSource(), 75}}},
 		{"many_makers", []loadShare{{c.newLadderSource(orderShape{0, 1_800, 1, 1, 20_000, 50}, 100), 100}}},
 		{"dust", []loadShare{{c.newLadderSource(dust, 200), 100}}},
 		{"listed", []loadShare{{c.newLadderSource(scattered, 200), 100}}},
