@@ -9,10 +9,6 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// searchLevelCounts bounds each reading of the book. A search takes the next count only if too little of the
-// last reading stood for the whole block.
-var searchLevelCounts = []int{128, 1_024, 8_192, math.MaxInt}
-
 // rank orders the prices of one side from best to worst: an ask's price, or a bid's negated price.
 type rank int64
 
@@ -41,8 +37,7 @@ const triggersIndex = math.MaxInt32
 type blockChanges struct {
 	// bySide is indexed by market and side, and each list is in execution order.
 	bySide [protocol.MarketsMax][2][]bookChange
-	// levelBuffer is reused, because a book of dust makes every block read all of its levels.
-	levelBuffer []exchange.Level
+	depth  exchange.DepthReader
 }
 
 // loadBlock replaces the content of c and reuses its memory.
@@ -92,61 +87,45 @@ func (c *blockChanges) addChange(transactionIndex int32, market protocol.MarketI
 func (c *blockChanges) findStandingPrice(
 	state *exchange.State, market protocol.MarketID, side protocol.Side, quantity uint64,
 ) (price uint64, found bool) {
-	for _, levelCountMax := range searchLevelCounts {
-		levels := state.ReadDepth(c.levelBuffer, market, side, levelCountMax)
-		c.levelBuffer = levels
-		var total uint64
-		for index := range levels {
-			total += min(levels[index].Quantity, protocol.AmountMax)
-			levels[index].Quantity = total
-		}
-		isComplete := len(levels) < levelCountMax
-		history := sideHistory{side: side, levels: levels, changes: c.bySide[market][side]}
-		// The search must end at the last level that was read. It would revert a placement beyond that level
-		// without having counted the order, and so subtract it from the better quotes.
-		worst := computeRank(side, worstPrices[side])
-		if !isComplete {
-			worst = computeRank(side, levels[len(levels)-1].Price)
-		}
-		if history.hasStandingQuantity(worst, quantity) {
-			return history.searchPrice(worst, quantity), true
-		}
-		if isComplete {
-			break
-		}
+	state.ResetDepthReader(&c.depth, market, side)
+	bestPrice, hasLevel := c.depth.FindBestPrice()
+	if !hasLevel {
+		return 0, false
 	}
-	return 0, false
+	history := sideHistory{depth: &c.depth, changes: c.bySide[market][side]}
+	return history.searchPrice(computeRank(side, bestPrice), computeRank(side, worstPrices[side]), quantity)
 }
 
 // sideHistory is one side of a market during one block.
 type sideHistory struct {
-	side protocol.Side
-	// levels holds the best price levels after the block, best first. Each Quantity includes the better levels.
-	levels  []exchange.Level
+	// depth has the price levels after the block.
+	depth   *exchange.DepthReader
 	changes []bookChange
 }
 
-// searchPrice returns the best price up to which quantity stood, given that it stood up to worst.
-func (h *sideHistory) searchPrice(worst rank, quantity uint64) uint64 {
-	best := computeRank(h.side, h.levels[0].Price)
-	// The result is usually within a few ticks of best, and each probe reads every change.
-	width := rank(1)
-	for best+width < worst && !h.hasStandingQuantity(best+width, quantity) {
-		width *= 16
+func (r rank) getPrice() uint64 { return uint64(max(r, -r)) }
+
+// searchPrice returns the first price from best to worst up to which quantity stood.
+func (h *sideHistory) searchPrice(best, worst rank, quantity uint64) (price uint64, found bool) {
+	// The result is usually within a few ticks of best, and each probe can read every change.
+	first, last := best, best
+	for !h.hasStandingQuantity(last, quantity) {
+		if last >= worst {
+			return 0, false
+		}
+		first, last = last+1, best+min(4*(last+1-best), worst-best)
 	}
-	limit := best + rank(sort.Search(int(min(width, worst-best)), func(offset int) bool {
-		return h.hasStandingQuantity(best+rank(offset), quantity)
+	limit := first + rank(sort.Search(int(last-first), func(offset int) bool {
+		return h.hasStandingQuantity(first+rank(offset), quantity)
 	}))
-	return uint64(max(limit, -limit))
+	return limit.getPrice(), true
 }
 
 // hasStandingQuantity reports whether the levels up to limit held a positive quantity at every
 // transaction boundary. It starts after the block and reverts the changes.
 func (h *sideHistory) hasStandingQuantity(limit rank, quantity uint64) bool {
-	surplus := -int64(quantity)
-	if count := sort.Search(len(h.levels), func(index int) bool { return computeRank(h.side, h.levels[index].Price) > limit }); count > 0 {
-		surplus += int64(h.levels[count-1].Quantity)
-	}
+	const summedQuantityMax = 4 * protocol.AmountMax // No supply bounds the bids at a low price.
+	surplus := int64(min(h.depth.SumQuantity(limit.getPrice()), summedQuantityMax)) - int64(quantity)
 	for end := len(h.changes); end > 0 && surplus >= 0; {
 		transactionIndex := h.changes[end-1].transactionIndex
 		for ; end > 0 && h.changes[end-1].transactionIndex == transactionIndex; end-- {

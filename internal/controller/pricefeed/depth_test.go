@@ -10,9 +10,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// BenchmarkDustLevels searches a side on which only the last of a million price levels completes the quantity.
-func BenchmarkDustLevels(b *testing.B) {
-	const levelCount, ordersPerBlock = 1 << 20, 1 << 10
+// newDustChain returns a chain with levelCount asks of one base unit, at the prices from levelCount on.
+func newDustChain(levelCount uint64) (*replay.Chain, *replaytest.Producer) {
+	const ordersPerBlock = 1 << 10
 	genesis := replaytest.NewGenesis(3, 1)
 	genesis.Parameters[protocol.OrdersMax] = levelCount
 	chain, producer := require.Value(replay.New(genesis)), replaytest.NewProducer(genesis)
@@ -23,6 +23,33 @@ func BenchmarkDustLevels(b *testing.B) {
 		}
 		require.Value(chain.Apply(producer.Produce(producer.NewOperations(replaytest.TraderAddress(0), asks...))))
 	}
+	return chain, producer
+}
+
+// CORE-90: each block copied every level of a side on which only the last level completes the quantity.
+func TestSearchOfAPriceDoesNotReadEveryLevel(t *testing.T) {
+	const levelCount, cancelCount = 1 << 16, 1 << 10
+	chain, producer := newDustChain(levelCount)
+	var changes blockChanges
+	for round := range uint64(3) {
+		var cancels []protocol.Operation
+		for id := round * cancelCount; id < (round+1)*cancelCount; id++ {
+			cancels = append(cancels, protocol.CancelOrder{ID: id})
+		}
+		changes.loadBlock(require.Value(chain.Apply(producer.Produce(producer.NewOperations(replaytest.TraderAddress(0), cancels...)))))
+		levels := chain.State().GetDepth(0, protocol.Sell, levelCount)
+		price, _ := changes.findStandingPrice(chain.State(), 0, protocol.Sell, uint64(len(levels)))
+		require.Equal(t, levels[len(levels)-1].Price, price)
+		if round > 0 && changes.depth.ReadLevelCount > levelCount/16 {
+			t.Errorf("the search after %d cancels read %d of %d levels", cancelCount, changes.depth.ReadLevelCount, len(levels))
+		}
+	}
+}
+
+// BenchmarkDustLevels searches a side on which only the last of a million price levels completes the quantity.
+func BenchmarkDustLevels(b *testing.B) {
+	const levelCount = 1 << 20
+	chain, _ := newDustChain(levelCount)
 	var changes blockChanges
 	changes.loadBlock(new(event.Block))
 	b.ReportAllocs()

@@ -12,6 +12,7 @@ type deferredLadder struct {
 	toggles []dense.SortEntry
 	// toggledRankMin is the lowest rank in toggles, if that is not empty.
 	toggledRankMin uint64
+	sums           pageSums
 }
 
 func (d *deferredLadder) toggle(rank uint64, id levelID) {

@@ -23,8 +23,11 @@ type ladder struct {
 
 type ladderPage struct {
 	length int
-	ranks  [ladderPageLength]uint64
-	ids    [ladderPageLength]levelID
+	// quantity sums the levels, as pageSums describes. A change of the page's range of ranks resets sumGeneration to 0.
+	quantity      wideSum
+	sumGeneration uint64
+	ranks         [ladderPageLength]uint64
+	ids           [ladderPageLength]levelID
 }
 
 // copyTail replaces the entries of p from offset on with those of source from sourceOffset on.
@@ -39,10 +42,12 @@ func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
 	if rank <= l.pages[0].ranks[0] { // A sweep removes only first levels.
 		return 0, 0
 	}
-	pageIndex = l.seekPage(countBelow(l.separators, rank), rank)
+	pageIndex = l.findPage(rank)
 	page := l.pages[pageIndex]
 	return pageIndex, countBelow(page.ranks[:page.length], rank)
 }
+
+func (l *ladder) findPage(rank uint64) int { return l.seekPage(countBelow(l.separators, rank), rank) }
 
 // countBelow returns the number of elements of sorted that are less than rank. It is a binary search without the
 // unpredictable branches of package slices.
@@ -67,7 +72,7 @@ func (l *ladder) insertAt(pageIndex, offset int, rank uint64, id levelID) {
 	if page.length == ladderPageLength {
 		next := new(ladderPage)
 		next.copyTail(0, page, ladderPageLength/2)
-		page.length = ladderPageLength / 2
+		page.length, page.sumGeneration = ladderPageLength/2, 0
 		l.pages = slices.Insert(l.pages, pageIndex+1, next)
 		l.separators = slices.Insert(l.separators, pageIndex, next.ranks[0])
 	}
@@ -79,6 +84,7 @@ func (l *ladder) removeAt(pageIndex, offset int) {
 	if pageIndex == 0 && page.length == 0 && len(l.pages) > 1 { // A sweep would otherwise move every pointer for each page.
 		l.pages[0] = nil
 		l.pages, l.separators = l.pages[1:], l.separators[1:]
+		l.pages[0].sumGeneration = 0
 		return
 	}
 	if page.length <= ladderPageLength/2 {
@@ -98,6 +104,7 @@ func (l *ladder) mergeIfSparse(pageIndex int) {
 	page, next := l.pages[pageIndex], l.pages[pageIndex+1]
 	if page.length == 0 || next.length == 0 || page.length+next.length <= ladderPageLength/2 {
 		page.copyTail(page.length, next, 0)
+		page.sumGeneration = 0
 		l.pages = slices.Delete(l.pages, pageIndex+1, pageIndex+2)
 		l.separators = slices.Delete(l.separators, pageIndex, pageIndex+1)
 	}

@@ -104,6 +104,7 @@ func (t *levelTable) prefetchFreeLevels(position int) {
 func (t *levelTable) adjustQuantity(id levelID, order *Order, added, subtracted uint64) {
 	t.get(id).quantity.adjust(1, added, subtracted)
 	t.changedMarkets.Add(order.Market)
+	t.ladders[order.Market][order.Side].sums.recordChange(order, added, subtracted)
 	if order.Side == protocol.Buy && !order.HasStop() {
 		t.bidValues[order.Market].adjust(order.Price, added, subtracted)
 	}

@@ -3,7 +3,6 @@ package book
 import (
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -100,13 +99,8 @@ func (b *Book) ScanByPriority(market protocol.MarketID, side protocol.Side) iter
 	}
 }
 
-// GetDepth returns the best levelCountMax levels of one side of a market, best first.
+// GetDepth returns the best levelCountMax levels of one side of a market, best first. It reads many levels on every core.
 func (b *Book) GetDepth(market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
-	return b.ReadDepth([]Level{}, market, side, levelCountMax)
-}
-
-// ReadDepth is GetDepth into the memory of buffer. It reads many levels on every core.
-func (b *Book) ReadDepth(buffer []Level, market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
 	const pagesPerTask = 64
 	pages := b.levels.ladders[market][side].flush().pages
 	// pageEnds has the number of levels that are read up to the end of each page.
@@ -115,7 +109,7 @@ func (b *Book) ReadDepth(buffer []Level, market protocol.MarketID, side protocol
 		levelCount = min(levelCountMax, levelCount+pages[index].length)
 		pageEnds = append(pageEnds, levelCount)
 	}
-	depth := slices.Grow(buffer[:0], levelCount)[:levelCount]
+	depth := make([]Level, levelCount)
 	dense.ProcessInParallel(len(pageEnds), pagesPerTask, func(first, end int) {
 		var queue dense.PrefetchQueue
 		for index := first; index < end; index++ {

@@ -18,6 +18,11 @@ func (s *wideSum) adjust(factor, added, subtracted uint64) {
 	s.high += addedHigh + carry - subtractedHigh - borrow
 }
 
+func (s *wideSum) add(other wideSum) wideSum {
+	low, carry := bits.Add64(s.low, other.low, 0)
+	return wideSum{low, s.high + other.high + carry}
+}
+
 func (s *wideSum) saturate() uint64 {
 	if s.high != 0 {
 		return math.MaxUint64

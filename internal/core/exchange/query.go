@@ -136,9 +136,13 @@ func (s *State) GetDepth(market protocol.MarketID, side protocol.Side, levelCoun
 	return s.book.GetDepth(market, side, levelCountMax)
 }
 
-// ReadDepth is GetDepth for an existing market, into the memory of buffer.
-func (s *State) ReadDepth(buffer []Level, market protocol.MarketID, side protocol.Side, levelCountMax int) []Level {
-	return s.book.ReadDepth(buffer, market, side, levelCountMax)
+// DepthReader sums the quantities of one side of a market.
+type DepthReader = book.DepthReader
+
+// ResetDepthReader points reader to one side of an existing market, until the next block or rollback. Only one goroutine at
+// a time may use readers of s.
+func (s *State) ResetDepthReader(reader *DepthReader, market protocol.MarketID, side protocol.Side) {
+	s.book.ResetDepthReader(reader, market, side)
 }
 
 // GetExposure returns the limit and the funds that the exchange owes.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/controller/pricefeed"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
@@ -43,6 +44,7 @@ var (
 // sustainedChain has the maximum of accounts and orders of the fast profile, in sustainedMarketCount markets.
 type sustainedChain struct {
 	loadedChain
+	feed        *pricefeed.Feed
 	lastOrderID uint64
 }
 
@@ -83,7 +85,7 @@ func newSustainedChain(b *testing.B) *sustainedChain {
 		genesis.Allocations[trader] = allocation
 	}
 	c := &sustainedChain{loadedChain: loadedChain{require.Value(replay.New(genesis)), replaytest.NewProducer(genesis), rand.New(rand.NewPCG(1, 2))}}
-	c.producer.IntervalMs, genesis.Allocations = ledger.ProfileFast.IntervalMs(), nil
+	c.feed, c.producer.IntervalMs, genesis.Allocations = pricefeed.New(genesis), ledger.ProfileFast.IntervalMs(), nil
 	for c.State().CountOrders() < int(genesis.Parameters[protocol.OrdersMax]) {
 		require.Equal(b, 0, len(c.applyBlock(b, c.produceMix([]loadShare{{c.drawIdleAsk, 100}})).Rejections))
 	}
@@ -283,11 +285,12 @@ func (c *sustainedChain) newCancelAllSource(shape orderShape) drawFunc {
 	}
 }
 
-// timeMix times consecutive blocks of shares, from their verified form to the state hash. The state keeps their effects.
+// timeMix times consecutive blocks of shares, from their verified form to the state hash and a signer's price feed.
+// The state keeps their effects.
 func (c *sustainedChain) timeMix(b *testing.B, shares []loadShare) {
 	for b.Loop() {
 		for range warmUpBlockCount {
-			c.applyBlock(b, c.produceMix(shares))
+			c.feed.AddBlock(c.applyBlock(b, c.produceMix(shares)), c.State())
 		}
 		blocks, durations := make([][]byte, *sustainedBlockCount), make([]float64, *sustainedBlockCount)
 		for index := range blocks {
@@ -300,6 +303,7 @@ func (c *sustainedChain) timeMix(b *testing.B, shares []loadShare) {
 				verified := require.Value(c.Verifier().VerifyBlock(blocks[index]))
 				startTime := time.Now()
 				events = require.Value(c.ApplyVerified(verified))
+				c.feed.AddBlock(events, c.State())
 				durations[index] = time.Since(startTime).Seconds() * 1e3
 				sumMs += durations[index]
 			}
