@@ -86,6 +86,7 @@ func addLoadFlags(command *cobra.Command, load *traderload.Load) {
 	flags.IntVar(&load.MakerCount, "makers", 60, "`number` of makers, five of which send two thirds of the quotes")
 	flags.IntVar(&load.LadderQuoteCount, "ladder-quotes", 100, "`number` of quotes in a maker's call")
 	flags.IntVar(&load.TradersPerConnection, "traders-per-connection", 1, "`number` of traders that share a client, as a broker's do")
+	flags.IntVar(&load.ColdPercent, "cold-percent", 10, "`percent` of the clients that connect only with their first call, which the report times apart")
 	flags.IntVar(&load.DepositRate, "deposit-rate", 30, "deposits a second")
 	flags.IntVar(&load.WithdrawalRate, "withdrawal-rate", 30, "withdrawals a second")
 	flags.IntVar(&load.BurstRate, "burst-rate", 0, "replaces --rate during the burst (default: no burst)")

@@ -27,6 +27,9 @@ func TestBenchTradersChecksEveryCallOfItsWorkerProcess(t *testing.T) {
 	for _, calls := range report.Calls {
 		overloadCount += calls.Errors["overloaded"]
 	}
+	for _, calls := range report.FirstCalls {
+		overloadCount += calls.Errors["overloaded"]
+	}
 	if report.CheckedCount < 100 || report.ErrorCount != overloadCount {
 		t.Errorf("expected at least 100 checked calls, and no error but overloaded: %s", stdout)
 	}

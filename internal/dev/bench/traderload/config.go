@@ -52,6 +52,8 @@ type Load struct {
 	LadderQuoteCount int `json:"ladder_quote_count"`
 	// TradersPerConnection traders share one client, with its connections and its forwarded address. 0 stands for 1.
 	TradersPerConnection int `json:"traders_per_connection"`
+	// ColdPercent of the clients do not call Trader.Connect before the load, so their first calls read the account and open the stream.
+	ColdPercent int `json:"cold_percent"`
 	// WithdrawAll makes every trader withdraw once more, at a random time within Duration.
 	WithdrawAll bool `json:"withdraw_all"`
 	// OpenStreams gives every trader the stream and the reads of an open web page.
@@ -94,6 +96,8 @@ func (l *Load) Validate() error {
 	case l.MakerRate < 0 || l.MakerRate > makerRateMax || l.TradersPerConnection < 0:
 		return fmt.Errorf("the maker rate is %d with %d traders on a connection, expected 0 to %d and no negative count",
 			l.MakerRate, l.TradersPerConnection, makerRateMax)
+	case l.ColdPercent < 0 || l.ColdPercent > 100:
+		return fmt.Errorf("the cold percent is %d, expected 0 to 100", l.ColdPercent)
 	case l.MakerRate > 0 && (l.MakerCount < 1 || l.MakerCount > MakersMax || l.LadderQuoteCount < 2 || l.LadderQuoteCount > protocol.LadderQuotesMax):
 		return fmt.Errorf("found %d makers with %d quotes in a ladder, expected 1 to %d and 2 to %d",
 			l.MakerCount, l.LadderQuoteCount, MakersMax, protocol.LadderQuotesMax)

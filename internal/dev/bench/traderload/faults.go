@@ -46,10 +46,13 @@ func (n *localNetwork) loseRegion(ctx context.Context) error {
 	return n.DestroyLedgerLeader(ctx)
 }
 
+// isEvenlySelected is true for percent of the indexes, at equal distances.
+func isEvenlySelected(index, percent int) bool { return (index+1)*percent/100 > index*percent/100 }
+
 // listSpreadSigners returns percent of the signers, evenly from all regions.
 func (n *localNetwork) listSpreadSigners(percent int) (selected []*devnet.Node) {
 	for index, node := range n.Nodes() {
-		if (index+1)*percent/100 > index*percent/100 {
+		if isEvenlySelected(index, percent) {
 			selected = append(selected, node)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ type Report struct {
 	ShardCount   int   `json:"shard_count"`
 	ShardIndexes []int `json:"shard_indexes"`
 
-	// CallCount, ErrorCount and RequestsPerCall summarize Calls and Traffic.
+	// CallCount, ErrorCount and RequestsPerCall summarize Calls, FirstCalls and Traffic.
 	CallCount       int64   `json:"call_count"`
 	ErrorCount      int64   `json:"error_count"`
 	RequestsPerCall float64 `json:"requests_per_call"`
@@ -34,6 +35,8 @@ type Report struct {
 	RejectedQuoteCount int64 `json:"rejected_quote_count"`
 
 	Calls callsByKind `json:"calls"`
+	// FirstCalls holds the calls that a trader of Load.ColdPercent started before it had any outcome. Calls and Regions omit them.
+	FirstCalls callsByKind `json:"first_calls"`
 	// Regions divides Calls by the region of the traders, if they have one.
 	Regions map[string]callsByKind `json:"regions,omitempty"`
 	Traffic Traffic                `json:"traffic"`
@@ -118,14 +121,18 @@ type Generator struct {
 func newReport(config *Config, outputs []workerOutput) *Report {
 	r := &Report{
 		Load: config.Load, StartTimeMs: config.StartTime.UnixMilli(), ShardCount: config.ShardCount, ShardIndexes: []int{config.ShardIndex},
-		Calls: callsByKind{}, Violations: []string{},
+		Calls: callsByKind{}, FirstCalls: callsByKind{}, Violations: []string{},
 	}
 	for _, output := range outputs {
 		r.addProcesses(output.Traffic, output.Generator)
 		calls := callsByKind{}
 		for index := range output.Records {
-			calls.addCall(&output.Records[index])
-			r.addCall(&output.Records[index])
+			record := &output.Records[index]
+			if r.addCall(record); record.IsFirst {
+				r.FirstCalls.addCall(record)
+			} else {
+				calls.addCall(record)
+			}
 		}
 		r.Calls.merge(calls)
 		r.addRegion(output.Region, calls)
@@ -208,7 +215,7 @@ func (r *Report) addViolation(format string, arguments ...any) {
 func (r *Report) computeSummary() {
 	r.CallCount, r.ErrorCount = 0, 0
 	r.Generator.IsLimit = max(r.Generator.StartDelayMs, r.Generator.TimerDelayMsP99) > generatorDelayMsMax
-	for _, calls := range r.Calls {
+	for _, calls := range slices.AppendSeq(slices.Collect(maps.Values(r.Calls)), maps.Values(r.FirstCalls)) {
 		r.CallCount += calls.LatencyMs.CountValues() + sumCounts(calls.Errors)
 		r.ErrorCount += sumCounts(calls.Errors)
 		r.Generator.IsLimit = r.Generator.IsLimit || calls.Errors[causeNoSockets]+calls.Errors[causeTooManyCalls] > 0
@@ -218,12 +225,12 @@ func (r *Report) computeSummary() {
 
 // DecodeReport parses the JSON form of a Report.
 func DecodeReport(text []byte) (*Report, error) {
-	report := new(Report)
+	report := &Report{FirstCalls: callsByKind{}}
 	if err := json.Unmarshal(text, report); err != nil {
 		return nil, err
 	}
-	if report.Calls == nil || len(report.ShardIndexes) == 0 {
-		return nil, errors.New("calls or shard_indexes is missing, expected the output of `kaldera bench traders --json`")
+	if report.Calls == nil || report.FirstCalls == nil || len(report.ShardIndexes) == 0 {
+		return nil, errors.New("calls, first_calls or shard_indexes is missing, expected the output of `kaldera bench traders --json`")
 	}
 	return report, report.Load.Validate()
 }
@@ -238,6 +245,7 @@ func (r *Report) Merge(other *Report) error {
 	}
 	r.ShardIndexes = append(r.ShardIndexes, other.ShardIndexes...)
 	r.Calls.merge(other.Calls)
+	r.FirstCalls.merge(other.FirstCalls)
 	for region, calls := range other.Regions {
 		r.addRegion(region, calls)
 	}

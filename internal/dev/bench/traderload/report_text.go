@@ -31,6 +31,9 @@ func (r *Report) WriteText(output io.Writer) {
 		writeCounts(output, string(kind)+" rejected", r.Calls[kind].Rejections)
 		writeCounts(output, string(kind)+" FAILED", r.Calls[kind].Errors)
 	}
+	for _, kind := range slices.Sorted(maps.Keys(r.FirstCalls)) {
+		writeCounts(output, "first "+string(kind)+" FAILED", r.FirstCalls[kind].Errors)
+	}
 	for _, region := range slices.Sorted(maps.Keys(r.Regions)) {
 		var errorCount int64
 		for _, calls := range r.Regions[region] {
@@ -82,6 +85,7 @@ func (r *Report) writeDistributions(output io.Writer) {
 	}
 	for _, kind := range []callKind{kindOrder, kindCancel, kindLadder, kindDeposit, kindWithdrawal} {
 		writeRow(string(kind)+", ms", r.Calls[kind].LatencyMs)
+		writeRow(string(kind)+" as a first call, ms", r.FirstCalls[kind].LatencyMs)
 	}
 	for _, region := range slices.Sorted(maps.Keys(r.Regions)) {
 		for _, kind := range []callKind{kindOrder, kindCancel, kindWithdrawal} {

@@ -61,12 +61,16 @@ type callRecord struct {
 	// ErrorCause is empty if the call returned an outcome, which may be a rejection.
 	ErrorCause    string
 	IsUnconfirmed bool
+	// IsFirst is set if the call started while trader.isCold was.
+	IsFirst bool
 }
 
 // trader is one simulated user.
 type trader struct {
 	*client.Trader
 	index int
+	// isCold is set from the start, if the trader skips Connect, until one of its calls has an outcome.
+	isCold atomic.Bool
 
 	mutex         sync.Mutex
 	random        *rand.Rand

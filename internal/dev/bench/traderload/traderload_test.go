@@ -108,6 +108,16 @@ func TestMergedReportsEqualOneReportOfAllCalls(t *testing.T) {
 	require.Equal(t, string(encodeTestReport(0, records...)), string(require.Value(json.Marshal(merged))))
 }
 
+func TestFirstCallsHaveTheirOwnFigures(t *testing.T) {
+	key := callKey{Kind: kindOrder}
+	merged := require.Value(DecodeReport(encodeTestReport(0, callRecord{Key: key, EndOffset: 100 * time.Millisecond})))
+	require.NoError(t, merged.Merge(require.Value(DecodeReport(encodeTestReport(1,
+		callRecord{Key: key, EndOffset: time.Second, IsFirst: true}, callRecord{Key: key, ErrorCause: causeOverloaded, IsFirst: true})))))
+	require.Equal(t, 100, merged.Calls[kindOrder].LatencyMs.FindPercentile(100))
+	require.Equal(t, 1000, merged.FirstCalls[kindOrder].LatencyMs.FindPercentile(50))
+	require.Equal(t, [2]int64{3, 1}, [2]int64{merged.CallCount, merged.ErrorCount})
+}
+
 func FuzzDecodeReport(f *testing.F) {
 	f.Add(encodeTestReport(1, callRecord{Key: callKey{Kind: kindOrder}}))
 	f.Fuzz(func(t *testing.T, text []byte) {

@@ -112,6 +112,7 @@ func (w *worker) connectTraders(ctx context.Context) error {
 			w.tradersByIndex[index] = &trader{
 				index: index, random: rand.New(rand.NewPCG(w.Config.Seed+w.StartHeight, uint64(index))), nextOrderID: w.StartHeight << orderIDBits,
 			}
+			w.tradersByIndex[index].isCold.Store(isEvenlySelected(position, w.Config.ColdPercent))
 			added = append(added, w.tradersByIndex[index])
 		}
 		group.Go(func() error { return w.connectGroup(ctx, added) })
@@ -143,7 +144,7 @@ func (w *worker) connectGroup(ctx context.Context, traders []*trader) error {
 		if err == nil {
 			connected.Trader, err = nodes.NewTrader(ctx, key, client.TraderOptions{Confirmation: client.ConfirmIncluded})
 		}
-		if err == nil {
+		if err == nil && !connected.isCold.Load() {
 			err = connected.Connect(ctx)
 		}
 		if err != nil {
@@ -189,10 +190,14 @@ func (w *worker) runCalls(ctx context.Context, arrivals []arrival) *workerOutput
 func (w *worker) runCall(ctx context.Context, scheduled arrival) callRecord {
 	ctx, cancel := context.WithTimeout(ctx, w.Config.CallTimeout)
 	defer cancel()
-	key, call := w.tradersByIndex[scheduled.traderIndex].planCall(scheduled.kind, &w.Config.Load)
+	caller := w.tradersByIndex[scheduled.traderIndex]
+	isFirst := caller.isCold.Load()
+	key, call := caller.planCall(scheduled.kind, &w.Config.Load)
 	outcome, err := call(ctx)
-	record := callRecord{Key: key, ScheduledOffset: scheduled.offset, EndOffset: time.Since(w.Config.StartTime)}
-	record.setOutcome(outcome, err)
+	record := callRecord{Key: key, ScheduledOffset: scheduled.offset, EndOffset: time.Since(w.Config.StartTime), IsFirst: isFirst}
+	if record.setOutcome(outcome, err); record.ErrorCause == "" {
+		caller.isCold.Store(false)
+	}
 	return record
 }
 
