@@ -19,11 +19,16 @@ func (b *Book) CaptureSnapshot(slotsPerPart int) Snapshot {
 	return Snapshot{dense.NewView(&b.nodes, int(lastSlot)+1, slotsPerPart, func(node *node) Order { return node.Order })}
 }
 
-// TrackModifications must be given every log since the capture, oldest first, before AppendPart.
-func (s Snapshot) TrackModifications(log *UndoLog) {
+// TrackModifications must be given every log since the capture, oldest first, before AppendPart. It returns the number of
+// slots that it has copied, each of which it copies only once.
+func (s Snapshot) TrackModifications(log *UndoLog) (copiedCount int) {
 	for entry := range log.entries.All() {
-		s.slots.RecordPrevious(int(entry.slot), entry.getPrevious())
+		if s.slots.NeedsRecord(int(entry.slot)) {
+			s.slots.RecordPrevious(int(entry.slot), entry.getPrevious())
+			copiedCount++
+		}
 	}
+	return copiedCount
 }
 
 // CountParts returns the number of parts of the encoding.

@@ -1,15 +1,14 @@
 package dense
 
-import "slices"
-
 // View reads one field of an Array's elements as it was when the View was created, without a copy of
-// the Array. The caller must report every later modification to RecordPrevious before the next ReadPart.
+// the Array. The caller must report the first modification of each element to RecordPrevious before the next ReadPart.
 type View[T, Field any] struct {
 	array              *Array[T]
 	getField           func(*T) Field
 	length, partLength int
-	// overwritten holds the recorded values of each part, oldest first.
+	// overwritten holds the values of each part at the indexes in recorded.
 	overwritten [][]indexedValue[Field]
+	recorded    Bitmap
 	fields      []Field
 }
 
@@ -32,12 +31,16 @@ func (v *View[T, Field]) Len() int { return v.length }
 // CountParts returns the number of parts.
 func (v *View[T, Field]) CountParts() int { return len(v.overwritten) }
 
-// RecordPrevious records the value that a modification of the element at index overwrote. The first
-// record of an index is the one that counts.
+// NeedsRecord reports whether the element at index is part of the View and has had no call of RecordPrevious.
+func (v *View[T, Field]) NeedsRecord(index int) bool {
+	return index < v.length && !v.recorded.Has(index)
+}
+
+// RecordPrevious records the value that a modification of the element at index overwrote. NeedsRecord must be true.
 func (v *View[T, Field]) RecordPrevious(index int, value Field) {
-	if part := index / v.partLength; index < v.length {
-		v.overwritten[part] = append(v.overwritten[part], indexedValue[Field]{index, value})
-	}
+	part := index / v.partLength
+	v.overwritten[part] = append(v.overwritten[part], indexedValue[Field]{index, value})
+	v.recorded.Add(index)
 }
 
 // ReadPart returns the fields of one part. The next call overwrites them.
@@ -47,7 +50,7 @@ func (v *View[T, Field]) ReadPart(part int) []Field {
 	for index := first; index < min(first+v.partLength, v.length); index++ {
 		v.fields = append(v.fields, v.getField(v.array.At(index)))
 	}
-	for _, previous := range slices.Backward(v.overwritten[part]) {
+	for _, previous := range v.overwritten[part] {
 		v.fields[previous.index-first] = previous.value
 	}
 	return v.fields

@@ -29,9 +29,9 @@ func TestStalledSnapshotFailsBeyondItsMemoryBound(t *testing.T) {
 	genesis, trader := replaytest.NewGenesis(1, 1), replaytest.TraderAddress(0)
 	state := New(genesis)
 	snapshot, fuller := state.CaptureSnapshot(), state.CaptureSnapshot()
-	// Each block counts 4: itself, a balance, an order and a control record.
-	snapshot.trackedEntryCount = trackedEntriesMax - 4
-	fuller.trackedEntryCount = trackedEntriesMax - 3
+	// Each block counts itself and a balance. Its order and its control record are beyond the captured arrays.
+	snapshot.trackedBytes = trackedBytesMax - trackedBlockBytes - trackedBalanceBytes
+	fuller.trackedBytes = snapshot.trackedBytes + 1
 	for height := uint64(1); height <= 3; height++ {
 		transaction := replaytest.NewProducer(genesis).NewOperations(trader,
 			protocol.PlaceOrder{ID: height, Side: protocol.Sell, Price: 1_000, Quantity: 1}, protocol.ScheduleCancelAll{Height: 9})
@@ -39,6 +39,25 @@ func TestStalledSnapshotFailsBeyondItsMemoryBound(t *testing.T) {
 		require.Equal(t, height == 3, snapshot.EncodeTo(io.Discard, new(sync.Mutex)) != nil)
 		require.Equal(t, height >= 2, fuller.EncodeTo(io.Discard, new(sync.Mutex)) != nil)
 	}
+}
+
+// A maker's quotes reuse their slots. Tracking each of them made the snapshots of a busy exchange fail.
+func TestSnapshotTracksEachOrderAndControlRecordOnce(t *testing.T) {
+	genesis, trader := replaytest.NewGenesis(1, 1), replaytest.TraderAddress(0)
+	state := New(genesis)
+	replaceOrderAndKey := func(height uint64) {
+		state.applyTransactionsAt(height, replaytest.NewProducer(genesis).NewOperations(trader, protocol.CancelAll{Market: protocol.AllMarkets},
+			protocol.PlaceOrder{ID: height, Side: protocol.Sell, Price: 1_000, Quantity: 1}, protocol.GrantTradeKey{Key: ledger.Address{1}, ExpiryHeight: 100 + height}))
+	}
+	replaceOrderAndKey(1)
+	snapshot, sectionsBytes := state.CaptureSnapshot(), len(state.controls.getPacked(0).sections)
+	const blockCount = 10
+	for height := range uint64(blockCount) {
+		replaceOrderAndKey(2 + height)
+		snapshot.TrackBlock()
+	}
+	require.Equal(t, true, sectionsBytes > ledger.AddressSize)
+	require.Equal(t, blockCount*(trackedBlockBytes+trackedBalanceBytes)+trackedOrderBytes+trackedControlsBytes+sectionsBytes, snapshot.trackedBytes)
 }
 
 func (s *State) applyTransactionsAt(height uint64, transactions ...ledger.IncludedTransaction) {

@@ -81,6 +81,12 @@ func (s *State) CountAccounts() int { return s.accounts.count() }
 // CountOrders returns the number of open orders.
 func (s *State) CountOrders() int { return s.book.Len() }
 
+// CountRecords returns the number of accounts, listed tokens' balances, orders and queued or sealed payouts, which decides the memory that s takes.
+func (s *State) CountRecords() int {
+	payouts := s.outbox.GetStats()
+	return s.accounts.count() + s.accounts.sparseBalanceCount + s.book.Len() + payouts.QueuedLimitRefunds + payouts.QueuedOthers + payouts.OutstandingTransfers
+}
+
 // GetAccount returns the funds of owner, which are zero for an address that was never credited.
 func (s *State) GetAccount(owner ledger.Address) Account {
 	if id := s.accounts.find(owner); id != noAccount {

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"sync"
@@ -16,9 +17,10 @@ const (
 	snapshotFormatVersion = 1
 	// recordsPerPart accounts or orders take about 0.1 ms to encode, which is all that a block can wait.
 	recordsPerPart = 2048
-	// trackedEntriesMax bounds the memory of a Snapshot whose output has stalled. It allows about 40
-	// blocks of 30,000 operations.
-	trackedEntriesMax = 1 << 22
+	// trackedBytesMax bounds the memory of a Snapshot whose output has stalled. It allows the closure of a million orders.
+	trackedBytesMax = 192 << 20
+	// These are the sizes of what a Snapshot tracks, apart from the sections of a control record.
+	trackedBlockBytes, trackedBalanceBytes, trackedOrderBytes, trackedControlsBytes = 128, 32, 88, 48
 )
 
 // Snapshot is a State as it was after one block. It copies neither accounts nor orders: it reads the
@@ -39,8 +41,8 @@ type Snapshot struct {
 	// tracked holds Checkpoint and its descendants, on any branch, whose undo records the views have.
 	// On each branch the first modification of a record overwrites its value at Checkpoint, so a fork
 	// invalidates nothing.
-	tracked           map[protocol.Checkpoint]bool
-	trackedEntryCount int
+	tracked      map[protocol.Checkpoint]bool
+	trackedBytes int
 }
 
 // CaptureSnapshot returns the Snapshot of the latest block. Until it is encoded, TrackBlock must follow
@@ -80,18 +82,23 @@ func (s *Snapshot) TrackBlock() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	record := s.state.getUndoRecord(s.state.checkpoint.Height)
-	if s.tracked[s.state.checkpoint] || !s.tracked[record.summary.checkpoint] || s.trackedEntryCount > trackedEntriesMax {
+	if s.tracked[s.state.checkpoint] || !s.tracked[record.summary.checkpoint] || s.trackedBytes > trackedBytesMax {
 		return
 	}
 	for entry := range record.balances.All() {
 		s.accounts.recordPrevious(entry)
 	}
 	for entry := range record.controls.All() {
-		s.controls.RecordPrevious(int(entry.account), entry.previous)
+		if s.controls.NeedsRecord(int(entry.account)) {
+			s.controls.RecordPrevious(int(entry.account), entry.previous)
+			s.trackedBytes += trackedControlsBytes
+			if !bytes.Equal(entry.previous.sections, s.state.controls.getPacked(entry.account).sections) {
+				s.trackedBytes += len(entry.previous.sections)
+			}
+		}
 	}
-	s.book.TrackModifications(&record.orders)
+	s.trackedBytes += trackedBlockBytes + trackedBalanceBytes*record.balances.Len() + trackedOrderBytes*s.book.TrackModifications(&record.orders)
 	s.tracked[s.state.checkpoint] = true
-	s.trackedEntryCount += 1 + record.balances.Len() + record.controls.Len() + record.orders.Len()
 }
 
 // EncodeTo writes what EncodeSnapshot returned at Checkpoint. stateLock must exclude Apply and Rollback;
