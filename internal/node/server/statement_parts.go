@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/archive"
@@ -25,6 +26,8 @@ const (
 	// Up to concurrentPartsMax parts of it are replayed at once, if a snapshot has at most smallStateBytesMax.
 	concurrentPartsMax = 8
 	smallStateBytesMax = 8 << 20
+	// Only one part at a time replays a state with more records.
+	smallStateRecordsMax = 1 << 18
 )
 
 // listSnapshotTimes returns the times of the archived snapshots within period and within one response. isComplete is false if the
@@ -140,18 +143,13 @@ func (s *Server) replayStatement(ctx context.Context, period statementPeriod, ob
 	results := make([]*statement.Statement, len(parts))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(workerCount)
+	largeStates := largeStateLock{semaphore.NewWeighted(1), smallStateRecordsMax}
 	for index, part := range parts {
 		chain := firstChain
 		firstChain = nil
 		workers.Go(func() error {
 			return panics.Catch(func() (err error) {
-				if chain == nil {
-					chain, _, err = s.loadChainBefore(ctx, part)
-				}
-				if err == nil {
-					results[index], err = statement.Replay(ctx, s.wrapChain(chain), part.Request, part.finalHeight,
-						func(uint64) { observeHeight(min(height.Add(1), period.finalHeight)) })
-				}
+				results[index], err = s.replayPart(ctx, part, chain, largeStates, func() { observeHeight(min(height.Add(1), period.finalHeight)) })
 				return err
 			})
 		})
@@ -162,4 +160,41 @@ func (s *Server) replayStatement(ctx context.Context, period statementPeriod, ob
 		joined, err = joined.Extend(results[index])
 	}
 	return joined, err
+}
+
+// largeStateLock is held by the one part of a statement whose state may have more than smallRecordCountMax records.
+type largeStateLock struct {
+	*semaphore.Weighted
+	smallRecordCountMax int
+}
+
+// replayPart replays part from chain, or from its snapshot if chain is nil. It holds largeStates while it loads a
+// snapshot, whose size no index gives, and from the first block with a large state on. A holder waits for no other part.
+func (s *Server) replayPart(
+	ctx context.Context, part statementPeriod, chain *replay.Chain, largeStates largeStateLock, observeBlock func(),
+) (_ *statement.Statement, err error) {
+	isHolder := false
+	setHolder := func(isNeeded bool) {
+		if isNeeded && !isHolder {
+			isHolder = largeStates.Acquire(ctx, 1) == nil // Otherwise ctx has ended, which ends the replay.
+		} else if !isNeeded && isHolder {
+			largeStates.Release(1)
+			isHolder = false
+		}
+	}
+	defer setHolder(false)
+	if chain == nil {
+		if setHolder(true); !isHolder {
+			return nil, ctx.Err()
+		}
+		if chain, _, err = s.loadChainBefore(ctx, part); err != nil {
+			return nil, err
+		}
+	}
+	isLarge := func() bool { return chain.State().CountRecords() > largeStates.smallRecordCountMax }
+	setHolder(isLarge())
+	return statement.Replay(ctx, s.wrapChain(chain), part.Request, part.finalHeight, func(uint64) {
+		setHolder(isHolder || isLarge()) // A state that shrinks keeps its memory.
+		observeBlock()
+	})
 }
