@@ -2,7 +2,9 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
@@ -20,21 +22,23 @@ type Difference struct {
 
 // ComputeDifference returns the Difference of an encoded block from at most ledger.FinalityDepth encoded orphans.
 func ComputeDifference(chainID ledger.ChainID, encoded []byte, orphans ...[]byte) (*Difference, error) {
-	difference, offsets, baseOffset := new(Difference), map[string]int{}, 0
+	_, boundaries, err := findTransactions(encoded)
+	if err != nil {
+		return nil, err
+	}
+	// offsets holds the position in source of a transaction with each hash. A collision only makes a transaction a literal.
+	difference, source, baseOffset := new(Difference), slices.Concat(orphans...), 0
+	offsets, seed := make(map[uint64]int, len(orphans)*len(boundaries)), maphash.MakeSeed()
 	for _, orphan := range orphans {
 		header, boundaries, err := findTransactions(orphan)
 		if err != nil {
 			return nil, err
 		}
 		for index, start := range boundaries[:len(boundaries)-1] {
-			offsets[string(orphan[start:boundaries[index+1]])] = baseOffset + start
+			offsets[maphash.Bytes(seed, orphan[start:boundaries[index+1]])] = baseOffset + start
 		}
 		difference.Bases = append(difference.Bases, ledger.BlockRef{Height: header.Height, Hash: header.ComputeHash(chainID)})
 		baseOffset += len(orphan)
-	}
-	_, boundaries, err := findTransactions(encoded)
-	if err != nil {
-		return nil, err
 	}
 	// The open part has the literal encoded[literalStart:copyStart], and then copyLength bytes from copyOffset.
 	var literalStart, copyStart, copyOffset, copyLength int
@@ -45,8 +49,8 @@ func ComputeDifference(chainID ledger.ChainID, encoded []byte, orphans ...[]byte
 	}
 	for index, start := range boundaries[:len(boundaries)-1] {
 		transaction := encoded[start:boundaries[index+1]]
-		offset, found := offsets[string(transaction)]
-		if !found {
+		offset, found := offsets[maphash.Bytes(seed, transaction)]
+		if !found || !bytes.HasPrefix(source[offset:], transaction) {
 			continue
 		}
 		if start != copyStart+copyLength || offset != copyOffset+copyLength {
@@ -69,11 +73,17 @@ func findTransactions(encoded []byte) (header ledger.Header, boundaries []int, e
 	}
 	var transaction []byte
 	var end int
+	boundaries = make([]int, 0, len(block.Transactions)+1)
 	for index := range block.Transactions {
-		// Only the header, or the signers of the previous transaction, lie in between.
+		// Only the header, a length prefix, or the signers of the previous transaction, lie in between.
 		transaction = block.Transactions[index].AppendTo(transaction[:0])
 		start := end + bytes.Index(encoded[end:], transaction)
-		boundaries, end = append(boundaries, start), start+len(transaction)
+		end = start + len(transaction)
+		if block.Version() != ledger.Version1 { // As a part of the previous transaction, the prefix would make that differ in each new order.
+			var prefix [binary.MaxVarintLen64]byte
+			start -= len(codec.AppendCount(prefix[:0], len(transaction)))
+		}
+		boundaries = append(boundaries, start)
 	}
 	return block.Header, append(boundaries, len(encoded)), nil
 }

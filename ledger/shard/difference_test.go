@@ -3,6 +3,7 @@ package shard_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -46,4 +47,37 @@ func TestDifferenceCannotExceedTheBlockOrItsBases(t *testing.T) {
 	require.ErrorContains(t, err, "copy length")
 	_, err = difference.RebuildBlock(len(encoded), orphan[:1])
 	require.ErrorContains(t, err, "copy offset")
+}
+
+// encodeShuffledBlocks returns a version 2 block of small transactions with many sizes, and a replacement with another order.
+func encodeShuffledBlocks(transactionCount int) (orphan, replacement []byte) {
+	source := rand.NewChaCha8([32]byte{1})
+	block, random := ledger.Block{Header: ledger.Header{IntervalMs: 250}}, rand.New(source)
+	for range transactionCount {
+		transaction := ledger.Transaction{Operations: []ledger.Operation{{Data: make([]byte, 4+random.IntN(30))}}}
+		_, _ = source.Read(transaction.Sender[:])
+		block.Transactions = append(block.Transactions, ledger.IncludedTransaction{Transaction: transaction})
+	}
+	key := ledger.NewPrivateKey(ledger.Seed{1})
+	orphan = block.Sign("difference", key)
+	random.Shuffle(transactionCount, reflect.Swapper(block.Transactions))
+	return orphan, block.Sign("difference", key)
+}
+
+func TestDifferenceCopiesEveryTransactionOfAVersion2Block(t *testing.T) {
+	const transactionCount, copyBytesMax = 5000, 5
+	orphan, replacement := encodeShuffledBlocks(transactionCount)
+	difference := require.Value(shard.ComputeDifference("difference", replacement, orphan))
+	require.Equal(t, true, bytes.Equal(replacement, require.Value(difference.RebuildBlock(len(replacement), orphan))))
+	if bytesMax := ledger.SignedHeaderBytesMax + copyBytesMax*transactionCount; difference.CountBytes() > bytesMax {
+		t.Errorf("the difference of a block of %d bytes has %d, expected at most %d", len(replacement), difference.CountBytes(), bytesMax)
+	}
+}
+
+func BenchmarkComputeDifference(b *testing.B) {
+	orphan, replacement := encodeShuffledBlocks(5000)
+	other, _ := encodeShuffledBlocks(4000)
+	for b.Loop() {
+		require.Value(shard.ComputeDifference("difference", replacement, orphan, other))
+	}
 }
