@@ -118,7 +118,7 @@ func (l *Ledger) screenEntry(offered *entry) *refusal {
 		return newRefusal(ledger.SubmitMalformed,
 			"an expiry time, an authority with owners and a substitute key need header version 2, but the ledger has version 1")
 	}
-	senderIndex, exists := l.state.indexes[offered.Sender]
+	senderIndex, exists := l.state.findSender(offered)
 	if !exists {
 		return newRefusal(ledger.SubmitUnknownAccount, "account %s does not exist; send it a transfer first",
 			offered.Sender)

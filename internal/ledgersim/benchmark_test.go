@@ -10,6 +10,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // BenchmarkVerifyCandidates measures the floor of admission: the time for one signature, by batch size.
@@ -83,4 +84,37 @@ func BenchmarkMempool(b *testing.B) {
 			b.ReportMetric(float64(includedCount)/float64(b.N), "transactions/block")
 		})
 	}
+}
+
+// BenchmarkFork measures a fork of two blocks, each with 5,000 transactions of 100,000 senders, beside an ordinary block.
+func BenchmarkFork(b *testing.B) {
+	const senderCount, blockTransactionCount = 100_000, 5_000
+	random := rand.New(rand.NewPCG(1, 1))
+	f := newUnsignedFixture(slices.Repeat([]uint64{1000}, 1+senderCount), ledgersim.Options{})
+	f.UpgradeHeaders()
+	offerTransactions := func() {
+		var candidates []ledgersim.Candidate
+		for _, index := range random.Perm(senderCount)[:blockTransactionCount] {
+			encoded := f.newTransaction(1+index, f.GetAccount(f.addresses[1+index]).PendingSequences[0], newFiller(18)).Encode()
+			candidates = append(candidates, ledgersim.DecodeCandidate(ledgertest.ChainID, nil, ledger.ProfileStandard, encoded))
+		}
+		ledgersim.AdmitTrusted(f.Ledger, candidates)
+	}
+	var production, forking time.Duration
+	for b.Loop() {
+		for range ledger.FinalityDepth {
+			offerTransactions()
+			start := time.Now()
+			f.ProduceBlock(0)
+			production += time.Since(start)
+		}
+		offerTransactions()
+		start := time.Now()
+		if _, _, err := f.Fork(ledger.FinalityDepth, ledgerapi.ForkReorder, 0); err != nil {
+			b.Fatal(err)
+		}
+		forking += time.Since(start)
+	}
+	b.ReportMetric(production.Seconds()*1000/float64(b.N*ledger.FinalityDepth), "ms/block")
+	b.ReportMetric(forking.Seconds()*1000/float64(b.N), "ms/fork")
 }

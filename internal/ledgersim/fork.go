@@ -31,7 +31,7 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 	pendingEntries := l.getMempool().listEntries()
 	replacedBlocks, replacedRecords := l.revertBlocks(depth)
 	// Every entry passes admission again, which purges dead anchors and unfunded transfers.
-	l.mempool = newMempool()
+	l.mempool = newMempoolWithCapacity(max(len(pendingEntries), len(replacedRecords[0].entries)))
 
 	fork := ledgerapi.Fork{FirstHeight: replacedBlocks[0].Height, TipHeight: oldHead.Height + 1, Depth: depth, Mode: mode}
 	random := rand.New(rand.NewPCG(l.options.Seed, fork.TipHeight))
@@ -45,6 +45,9 @@ func (l *Ledger) Fork(depth int, mode ledgerapi.ForkMode, timestampMs uint64) (l
 			}
 		}
 		branch = append(branch, l.produceBlock(replacedBlocks[index].TimestampMs, oldHead.Branch+1))
+		if pool := l.mempool; len(pool.unswept.entries) == len(pool.byID) { // The block has all orphans, as it usually does.
+			pool.removeAll()
+		}
 	}
 	for _, pending := range pendingEntries {
 		l.readmitEntry(pending)
@@ -80,16 +83,16 @@ func (l *Ledger) revertBlocks(count int) ([]*Block, []*undoRecord) {
 
 // shuffleSenders puts the senders of entries in a random order and keeps the order of each one's entries.
 func shuffleSenders(entries []*entry, random *rand.Rand) {
-	var senderIndexes []int
-	entriesBySender := map[int][]*entry{}
-	for _, shuffled := range entries {
-		earlier := entriesBySender[shuffled.senderIndex]
-		if len(earlier) == 0 {
-			senderIndexes = append(senderIndexes, shuffled.senderIndex)
+	var groups [][]*entry
+	original, groupIndexes := slices.Clone(entries), make(map[int]int, len(entries))
+	for index, shuffled := range original {
+		if groupIndex, found := groupIndexes[shuffled.senderIndex]; found {
+			groups[groupIndex] = append(groups[groupIndex], shuffled)
+		} else {
+			groupIndexes[shuffled.senderIndex], groups = len(groups), append(groups, original[index:index+1:index+1])
 		}
-		entriesBySender[shuffled.senderIndex] = append(earlier, shuffled)
 	}
-	for _, position := range random.Perm(len(senderIndexes)) {
-		entries = entries[copy(entries, entriesBySender[senderIndexes[position]]):]
+	for _, groupIndex := range random.Perm(len(groups)) {
+		entries = entries[copy(entries, groups[groupIndex]):]
 	}
 }

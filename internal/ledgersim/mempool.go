@@ -48,8 +48,27 @@ type mempool struct {
 	unswept *undoRecord
 }
 
-func newMempool() *mempool {
-	return &mempool{byID: map[ledger.Hash]*entry{}, bySlot: map[slot]*entry{}, senders: map[int]*pendingSender{}}
+func newMempool() *mempool { return newMempoolWithCapacity(0) }
+
+func newMempoolWithCapacity(entryCount int) *mempool {
+	return &mempool{
+		arrivals: make([]*entry, 0, entryCount), byID: make(map[ledger.Hash]*entry, entryCount), bySlot: make(map[slot]*entry, entryCount),
+		senders: make(map[int]*pendingSender, entryCount),
+	}
+}
+
+// removeAll is removeEntry for each entry, and keeps the memory of the indexes.
+func (m *mempool) removeAll() {
+	for _, removed := range m.arrivals {
+		if removed != nil {
+			removed.sender = nil
+		}
+	}
+	clear(m.arrivals)
+	clear(m.byID)
+	clear(m.bySlot)
+	clear(m.senders)
+	*m = mempool{arrivals: m.arrivals[:0], byID: m.byID, bySlot: m.bySlot, senders: m.senders}
 }
 
 // addEntry appends an entry whose id and slot are free.

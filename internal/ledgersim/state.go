@@ -60,6 +60,15 @@ func (s *state) ensureAccount(address ledger.Address) int {
 	return index
 }
 
+// findSender returns the index of the account that sends offered. An entry that was screened before usually has it already, which saves a cache miss.
+func (s *state) findSender(offered *entry) (index int, exists bool) {
+	if index = offered.senderIndex; index < len(s.accounts) && s.accounts[index].address == offered.Sender {
+		return index, true
+	}
+	index, exists = s.indexes[offered.Sender]
+	return index, exists
+}
+
 // computeWeight returns the sum of an account's balances in thousandths of a coin. The ledger knows no prices, so all
 // coins count alike. The cap lets the weights of a mempool's senders be added without overflow.
 func (s *state) computeWeight(accountIndex int) uint64 {
