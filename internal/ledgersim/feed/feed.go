@@ -13,6 +13,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/shard"
 )
 
 // Tip is the last final block and its descendants, oldest first. It is immutable. Every block
@@ -37,6 +38,16 @@ func (t Tip) attachBranch(branch []*ledgersim.Block) Tip {
 	}
 	kept := t[:branch[0].Height-t[0].Height]
 	return slices.Concat(kept[max(0, len(kept)+len(branch)-ledger.FinalityDepth-1):], branch)
+}
+
+// NeedsStore reports whether branch, which is not empty, must be stored before it is sent. The owners of a block's shards come from
+// the stored parent, so that is true of a fork with a block that is large enough for shards. It is also true of a branch that does not extend t.
+func (t Tip) NeedsStore(branch []*ledgersim.Block, profile ledger.Profile) bool {
+	if parent := t.FindBlock(branch[0].Height - 1); parent == nil || parent.Hash != branch[0].Parent || Tip(branch).GetHead().Height != t.GetHead().Height+1 {
+		return true
+	}
+	hasShards := func(block *ledgersim.Block) bool { return len(block.Encoded) >= shard.GetBlockBytesMin(profile) }
+	return len(branch) > 1 && slices.ContainsFunc(branch, hasShards)
 }
 
 // Feed publishes a stored chain. A subscriber is a cursor and not a queue: it costs the writer
@@ -116,16 +127,15 @@ func (f *Feed) GetTip() Tip {
 }
 
 // PublishExtension calls save, which must call SaveUpdate, and shows all blocks of a committed extension to the
-// streams at once. A majority has synced them, so a child of the head does not wait for save. A fork does, because
-// the owners of its shards come from the store.
-func (f *Feed) PublishExtension(extension ledgersim.Extension, timings *Timings, save func() error) error {
+// streams at once. A majority has synced them, so they do not wait for save, unless NeedsStore says so.
+func (f *Feed) PublishExtension(extension ledgersim.Extension, profile ledger.Profile, timings *Timings, save func() error) error {
 	previous := f.GetTip()
 	showToStreams := sync.OnceFunc(func() {
 		timings.RecordBranch(extension.Branch, ledgerapi.StagePublished)
 		tip := previous.attachBranch(extension.Branch)
 		f.streamTips.Store([...]Tip{tip, tip.attachBranch(extension.CompetingBranch)})
 	})
-	if len(extension.Branch) == 1 && extension.Branch[0].Parent == previous.GetHead().Hash {
+	if len(extension.Branch) > 0 && !previous.NeedsStore(extension.Branch, profile) {
 		showToStreams()
 	}
 	if err := save(); err != nil || len(extension.Branch) == 0 {

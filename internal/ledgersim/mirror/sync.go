@@ -148,7 +148,7 @@ func (m *Mirror) extendBranch(branch []*ledgersim.Block, block *ledgersim.Block)
 		return branch, nil
 	}
 	update := store.Update{Extension: ledgersim.Extension{Branch: branch}}
-	return nil, m.feed.PublishExtension(update.Extension, m.timings, func() error { return m.feed.SaveUpdate(update) })
+	return nil, m.feed.PublishExtension(update.Extension, m.genesis.Profile, m.timings, func() error { return m.feed.SaveUpdate(update) })
 }
 
 // rebuildShards returns the shards of block under the upstream's manifest, since a mirror cannot sign one. It

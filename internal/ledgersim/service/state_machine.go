@@ -37,7 +37,7 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 	}
 	return m.state.changeChain(func() error {
 		m.releaseMempool()
-		err := m.feed.PublishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.timings, func() error {
+		err := m.feed.PublishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.genesis.Profile, m.timings, func() error {
 			update, err := m.replayCommand(decoded)
 			if err != nil {
 				return fmt.Errorf("%w: %w", errReplayFailed, err)
@@ -155,7 +155,7 @@ func (r *replica) commitUpdate(leadership *replication.Leadership, update store.
 		Branch: listEncodings(update.Branch), CompetingBranch: listEncodings(update.CompetingBranch), Fork: update.Fork, Holds: update.Holds,
 	})
 	return r.group.Commit(leadership, encoded, func(position store.Position) error {
-		return r.feed.PublishExtension(update.Extension, r.timings, func() error { return r.saveUpdate(update, position) })
+		return r.feed.PublishExtension(update.Extension, r.genesis.Profile, r.timings, func() error { return r.saveUpdate(update, position) })
 	})
 }
 
