@@ -12,4 +12,4 @@
 
 **Tests:** `TestBackupsFromBeforeTheLaunchWaitForAnObjectionOrAnOperator`, `TestLedgerBeforeItsLaunchResumesAfterARecovery` and `TestReplicasWithAPriorityAccountButNoSignersDoNotResumeByThemselves`.
 
-**What remains:** `ledger recover` without a flag, and `ledger restore`, still let a chain without signers resume after 10 s. Stopped nodes then protect their blocks only through `--heads`. A version that also required `--without-nodes` there was built and dropped: a restored ledger that was never launched has to resume once its replicas start.
+**What remains:** See [REPLICA-34](REPLICA-34-recovery-before-launch.md).

@@ -18,6 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/diskspace"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/pruning"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/keyfile"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -61,7 +62,7 @@ func Restore(ctx context.Context, directory string, options RestoreOptions) (led
 		return head, errors.Join(fmt.Errorf("restore to %s: %w", directory, err), os.RemoveAll(filepath.Join(directory, restoredChainName)))
 	}
 	if err == nil {
-		_, err = Recover(directory, RecoverOptions{WatermarkDirectory: options.WatermarkDirectory})
+		_, err = Recover(directory, RecoverOptions{WatermarkDirectory: options.WatermarkDirectory, Waivers: consensus.Waivers{Launch: true}})
 	}
 	return head, err
 }

@@ -29,6 +29,8 @@ type Waivers struct {
 	Watermarks bool `json:"watermarks,omitempty"`
 	// Objections accepts the loss of blocks whose signed headers somebody shows.
 	Objections bool `json:"objections,omitempty"`
+	// Launch accepts that a chain without seats may be older than the launch. Reports implies it.
+	Launch bool `json:"launch,omitempty"`
 }
 
 // Recovery is an operator's statement that the replicas which do not answer will never return with their directories. Its Waivers apply
@@ -91,7 +93,9 @@ func (s survey) checkResumable() (waivers Waivers, _ error) {
 	last := selectNewest(s.statuses)[0].Last
 	for _, status := range s.selectStatuses(func(status Status) bool { return status.Recovery.Last == last }) {
 		granted := status.Recovery.Waivers
-		waivers = Waivers{waivers.Reports || granted.Reports, waivers.Watermarks || granted.Watermarks, waivers.Objections || granted.Objections}
+		waivers = Waivers{
+			waivers.Reports || granted.Reports, waivers.Watermarks || granted.Watermarks, waivers.Objections || granted.Objections, waivers.Launch || granted.Launch,
+		}
 	}
 	if waivers.Watermarks {
 		return waivers, nil
@@ -179,17 +183,17 @@ func (s *Storage) buildProposal(answers survey, waivers Waivers) (*proposal, err
 		proposed.chain.waiveReports()
 	}
 	if proposed.chain.Custody != nil || slices.ContainsFunc(answers.statuses, func(status Status) bool { return status.Recovery.Last == own.Last }) {
-		proposed.chain.ExpectsCustody = false // Without Custody, the operator has stated that the directory is the newest.
+		proposed.chain.ExpectsCustody = proposed.chain.ExpectsCustody && !waivers.Launch
 		return proposed, nil
 	}
 	// No signer can report, so the disks are the only evidence, and one of them may be old.
 	if s.config.ReplicaCount == 1 {
 		return nil, errors.New("a single replica that starts from an old directory would replace final blocks, and no signer can report on this one; " +
-			"make sure that it is the newest, and run kaldera ledger recover")
+			"make sure that it is the newest, and run kaldera ledger recover --without-nodes")
 	}
 	if slices.ContainsFunc(answers.selectStatuses(answers.listQuorums().includesVoter), func(status Status) bool { return status.HasHadLeader != own.HasHadLeader }) {
 		return nil, errors.New("some directories are empty and some are used, so a lost majority may have published more, and no signer can report; " +
-			"stop all replicas and run kaldera ledger recover on each used directory")
+			"stop all replicas and run kaldera ledger recover --without-nodes on each used directory")
 	}
 	return proposed, nil
 }

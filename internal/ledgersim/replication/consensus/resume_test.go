@@ -628,11 +628,14 @@ func TestBackupsFromBeforeTheLaunchWaitForAnObjectionOrAnOperator(t *testing.T) 
 }
 
 func TestLedgerBeforeItsLaunchResumesAfterARecovery(t *testing.T) {
-	for _, waivers := range []consensus.Waivers{{}, {Reports: true}} {
+	for _, waivers := range []consensus.Waivers{{Launch: true}, {Reports: true}} {
 		c := newSignedCluster(t, 3)
 		c.cutAllPower()
 		c.custody, c.expectsCustody = nil, true
 		c.setReachableSigners(0)
+		c.expectStall("may be older than the launch")
+		c.killAll()
+		c.recoverReplicas(consensus.Waivers{}, c.replicas...)
 		c.expectStall("may be older than the launch")
 		c.killAll()
 		c.recoverReplicas(waivers, c.replicas...)

@@ -1,0 +1,26 @@
+# REPLICA-34: a recovery from before the launch replaced the final blocks of stopped nodes
+
+**Found by:** A model that tested the fixes of 699c950e, which has the bug too.
+
+**How it showed:** `ledger recover` without a flag, on a backup that preceded the launch, let the ledger resume after 10 s. The stopped signers had later final blocks (G8, L11).
+
+**Cause:** Any recovery counted as the statement that a chain without signers is the newest. An earlier attempt to require `--without-nodes` was dropped, because `ledger restore` ends with the same recovery.
+
+**Fix:** That statement is a waiver of its own. `--without-nodes` implies it, and `ledger restore` grants it alone, so a restored chain that has signers still needs their reports.
+
+**Cost:** Before a launch, a ledger with a priority account needs `ledger recover --without-nodes`, as the manual already said. That includes `--reset-replicas`.
+
+**Tests:** `TestLedgerBeforeItsLaunchResumesAfterARecovery`, which used to require the bug, and `replica34_recovery_before_launch.py`.
+
+## Why `ledger restore` has no fix
+
+A restore with only `producer.key` and a mirror must resume once the replicas start, also if the ledger was never launched. Take a mirror that stops at block h, before a launch.
+
+- In history A, nobody launches, and the replicas are lost. The restored ledger must produce final blocks above h without any node.
+- In history B, the exchange is launched after h, the replicas are lost, and the nodes are stopped. The restored ledger must produce no final block above h.
+
+The key, the mirror's directory and every message that the new replicas receive are equal in both. The launch can change none of them: the mirror is stopped, the key may be an earlier copy,
+and the chain up to h names no node to call. The clock does not help, because A can last as long as B. So any rule fails one of them.
+Resuming provisionally fails too, because the new blocks are final, and yielding to the nodes later would replace those.
+
+One running node or mirror with a later block prevents the loss. `replica34_recovery_before_launch.py --restore` shows what remains.
