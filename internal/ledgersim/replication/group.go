@@ -151,6 +151,7 @@ func (g *Group) openStorage() (err error) {
 func (g *Group) Start(handler http.Handler) {
 	if !g.isSingle() {
 		g.tasks.Go(func() error { return g.runLinks(g.lifetime) })
+		g.tasks.Go(func() error { return g.runRemovalAnnouncements(g.lifetime) })
 		routes := http.NewServeMux()
 		routes.HandleFunc(messagesPath, g.receiveMessages)
 		routes.HandleFunc(statusPath, g.serveStatus)

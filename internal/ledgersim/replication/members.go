@@ -2,16 +2,23 @@ package replication
 
 import (
 	"context"
+	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-// linkCloseDelay lets a removed replica receive the commit of its removal.
-const linkCloseDelay = 2 * time.Second
+const (
+	// linkCloseDelay lets a removed replica receive the commit of its removal.
+	linkCloseDelay = 2 * time.Second
+	// removalAnnouncementInterval and statusTimeout together fit twice into consensus.DefaultObjectionWindow.
+	removalAnnouncementInterval = 2 * time.Second
+)
 
 // GetMembers returns the applied membership. Before Open it returns that of Membership or of AdoptMembers.
 func (p *Peers) GetMembers() consensus.Members {
@@ -84,6 +91,27 @@ func (g *Group) runLinks(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// runRemovalAnnouncements keeps sending the membership to the addresses of removed replicas. Those that return with old directories
+// know only each other, and would otherwise resume as a second ledger.
+func (g *Group) runRemovalAnnouncements(ctx context.Context) error {
+	for wait.Sleep(ctx, removalAnnouncementInterval) {
+		members := g.Peers.GetMembers()
+		if _, isMember := members.FindAddress(g.Peers.GetAddress()); !isMember {
+			continue
+		}
+		path := g.buildStatusPath(consensus.Announcement{Members: members})
+		roundContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		var requests sync.WaitGroup
+		for _, address := range members.RemovedAddresses {
+			// Normally nothing listens there.
+			requests.Go(func() { _ = g.Peers.FetchAddress(roundContext, address, path, func(io.Reader) error { return nil }) })
+		}
+		requests.Wait()
+		cancel()
+	}
+	return nil
 }
 
 func (g *Group) startLink(ctx context.Context, started *link) context.CancelFunc {

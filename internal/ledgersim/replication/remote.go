@@ -48,13 +48,18 @@ func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, r
 	return r.Peers.Fetch(ctx, index, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
 }
 
+func (g *Group) buildStatusPath(announcement consensus.Announcement) string {
+	announcement.Members.RemovedAddresses = nil // The recipient needs only the members.
+	// Release 5461ec3 reads only incarnationQuery.
+	encoded, _ := json.Marshal(announcement) // No field can fail to encode.
+	return fmt.Sprintf(statusPath+"?"+incarnationQuery, g.Peers.Index, announcement.Incarnations[g.Peers.Index]) +
+		"&" + url.Values{announcementParameter: {string(encoded)}}.Encode()
+}
+
 func (r remoteReplicas) QueryStatuses(
 	ctx context.Context, recipients []ledgerapi.Replica, announcement consensus.Announcement,
 ) (statuses []consensus.Status, err error) {
-	// Release 5461ec3 reads only incarnationQuery.
-	encoded, _ := json.Marshal(announcement) // No field can fail to encode.
-	path := fmt.Sprintf(statusPath+"?"+incarnationQuery, r.Peers.Index, announcement.Incarnations[r.Peers.Index]) +
-		"&" + url.Values{announcementParameter: {string(encoded)}}.Encode()
+	path := r.buildStatusPath(announcement)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var queries sync.WaitGroup

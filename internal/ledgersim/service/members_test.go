@@ -133,3 +133,20 @@ func TestEmptiedReplicaRejoinsAfterAllThatItsFlagsNameHaveMoved(t *testing.T) {
 	f.waitForRoles()
 	f.waitForHead(head, 2)
 }
+
+func TestRemovedReplicaThatReturnsWithABackupLearnsOfItsRemoval(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	f.ProduceBlocks(3)
+	f.Stop(0)
+	backup := copyDirectory(t, f.Directories[0])
+	f.Start(0)
+	for index := range 3 {
+		f.moveReplica(index)
+	}
+	f.Stop(0, 1, 2)
+	f.Directories[0] = backup
+	f.Reboot(0)
+	f.Start(0)
+	f.waitForJoinError(0, "has been removed")
+}

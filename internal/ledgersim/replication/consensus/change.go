@@ -17,6 +17,8 @@ const (
 	votersMin, votersMax = 3, 5
 	// MembersMax also counts the learners.
 	MembersMax = 7
+	// removedAddressesMax covers three moves of five replicas.
+	removedAddressesMax = 15
 	// learnerLagEntriesMax is how far a learner may be behind the leader at its promotion.
 	learnerLagEntriesMax = 4
 )
@@ -112,6 +114,7 @@ func selectChange(current Members, goal ledgerapi.ReplicaChange) (*Change, error
 		finalCount--
 	}
 	next := Members{List: slices.Clone(current.List), NextIndex: current.NextIndex}
+	next.RemovedAddresses = slices.DeleteFunc(slices.Clone(current.RemovedAddresses), func(address string) bool { return address == goal.Add })
 	switch {
 	case voterCount < votersMin:
 		return nil, errors.New("a single replica has no peers; stop it, and start it as one of three")
@@ -136,6 +139,7 @@ func selectChange(current Members, goal ledgerapi.ReplicaChange) (*Change, error
 		return &Change{current, next, raftpb.ConfChangeAddNode, added.Index}, nil
 	case isRemovable:
 		next.List = slices.DeleteFunc(next.List, func(member ledgerapi.Replica) bool { return member == removed })
+		next.RemovedAddresses = append(next.RemovedAddresses[max(0, len(next.RemovedAddresses)+1-removedAddressesMax):], removed.Address)
 		return &Change{current, next, raftpb.ConfChangeRemoveNode, removed.Index}, nil
 	}
 	return nil, nil

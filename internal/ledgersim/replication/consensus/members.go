@@ -22,6 +22,8 @@ type Members struct {
 	List     []ledgerapi.Replica `json:"list"`
 	// NextIndex is the first index that the next new replica may take.
 	NextIndex int `json:"next_index"`
+	// RemovedAddresses holds the addresses of the last removedAddressesMax replicas that were removed, oldest first.
+	RemovedAddresses []string `json:"removed_addresses,omitempty"`
 }
 
 // NewMembers returns the membership of a first start with count replicas. addresses may be shorter.

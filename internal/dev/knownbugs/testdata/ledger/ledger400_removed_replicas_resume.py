@@ -2,10 +2,12 @@
 """LEDGER-400 (G8): replicas that have been moved away, and are then restored from backups, must not form a second ledger.
 
 The ledger has no signers, so no report names a later block. --control restores only one of the three.
+--stopped stops the present replicas while the removed ones start.
 """
 import os
 import shutil
 import signal
+import sys
 
 from ledger_harness import Cluster, fetch_block_hash
 from script_support import BINARY, IS_CONTROL, exit_with_verdict, wait_until
@@ -32,13 +34,17 @@ for index in range(3):
     addresses[index] = new_address
     cluster.stop_replica(index, signal.SIGKILL)
 
+first = wait_until(lambda: fetch_block_hash(new_url, height + 2) and fetch_block_hash(new_url, height), OBSERVATION_SECONDS)
+assert first, f"the moved replicas do not serve block {height}"
+if "--stopped" in sys.argv:
+    for index in range(3):
+        cluster.stop_process(f"moved{index}", signal.SIGTERM)
 for index in range(1 if IS_CONTROL else 3):
     cluster.copy_directory(f"backup{index}", f"ledger{index}")
     cluster.clear_watermark(index)
     cluster.start_replica(index)
 second = wait_until(lambda: fetch_block_hash(cluster.urls[0], height + 2) and fetch_block_hash(cluster.urls[0], height), OBSERVATION_SECONDS)
-first = wait_until(lambda: fetch_block_hash(new_url, height), OBSERVATION_SECONDS)
-assert first, f"the moved replicas do not serve block {height}"
+assert "--stopped" in sys.argv or wait_until(lambda: fetch_block_hash(new_url, height), OBSERVATION_SECONDS) == first, "the moved replicas have stopped"
 if second and second != first:
-    exit_with_verdict(True, f"two running ledgers have the final blocks {first[:12]} and {second[:12]} at height {height}")
+    exit_with_verdict(True, f"two ledgers have the final blocks {first[:12]} and {second[:12]} at height {height}")
 exit_with_verdict(False, "the removed replicas formed no second ledger")
