@@ -8,6 +8,7 @@
 
 **Fix:** After a failure, `ChangeReplicas` reads that replica's list. It finishes if it has seen a list without the change, and a later one with it.
 
-**Cost:** A command that is repeated through an already removed replica still waits, because that replica's list proves nothing about the present. It needs `--ledger`.
+**Second fix:** A command that was repeated through an already removed replica still waited, because that replica's list proves nothing about the present.
+`/v1/replica` now has `is_removed`, and a command without another URL then fails and asks for `--ledger`.
 
 **Test:** `TestRemovalCompletesThroughTheRemovedReplica`.

@@ -126,8 +126,10 @@ type ReplicaStatus struct {
 	// IsServing is false while the replica catches up or has no leader.
 	IsServing bool `json:"is_serving"`
 	// Waiting, unless empty, says what the replica needs before it takes part in Raft.
-	Waiting  string `json:"waiting,omitempty"`
-	IsLeader bool   `json:"is_leader"`
+	Waiting string `json:"waiting,omitempty"`
+	// IsRemoved is set once the replica knows that it is no member.
+	IsRemoved bool `json:"is_removed,omitempty"`
+	IsLeader  bool `json:"is_leader"`
 	// Term rises with each election. It is 0 while the replica catches up or has no leader.
 	Term uint64 `json:"term"`
 	// StartTimeMs is when the replica's process opened the ledger, in Unix milliseconds by that machine's clock.

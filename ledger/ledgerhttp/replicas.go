@@ -16,6 +16,8 @@ const (
 	changeStepTimeout = 15 * time.Second
 )
 
+var errRemovedReplica = errors.New("the replica at this URL has been removed, and knows no URL of a member; pass a member's URL with --ledger")
+
 // GetReplicas returns the ledger's membership, which the caller verifies.
 func (c *Client) GetReplicas(ctx context.Context) (ledgerapi.Replicas, error) {
 	return getJSON[ledgerapi.Replicas](ctx, c, ledgerapi.ReplicasPath)
@@ -48,6 +50,7 @@ func (c *Client) ChangeReplicas(
 		case isRefused && refusal.StatusCode < http.StatusInternalServerError && refusal.StatusCode != http.StatusTooManyRequests:
 			return known, err
 		case err != nil:
+			isRemoved := c.isReplicaRemoved(ctx) // It precedes the list, which then has the removal.
 			// A replica that the change has removed serves only its list, which may have no URL of another.
 			if listed, isVerified := fetchList(); isVerified {
 				if isPending && listed.Version.IsAfter(pending.Version) && isFulfilled(change, listed) {
@@ -56,6 +59,9 @@ func (c *Client) ChangeReplicas(
 				if listed.Version.IsAfter(known.Version) {
 					c.SetDiscoveredURLs(listed.ListURLs())
 				}
+			}
+			if isRemoved && len(c.ListURLs()) == 1 {
+				return known, errRemovedReplica
 			}
 			onWait(err.Error())
 		case progress.Waiting != "":
@@ -72,6 +78,13 @@ func (c *Client) ChangeReplicas(
 			return known, context.Cause(ctx)
 		}
 	}
+}
+
+func (c *Client) isReplicaRemoved(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, changeStepTimeout)
+	defer cancel()
+	status, err := c.GetReplicaStatus(ctx)
+	return err == nil && status.IsRemoved
 }
 
 func isFulfilled(change ledgerapi.ReplicaChange, listed ledgerapi.Replicas) bool {

@@ -118,6 +118,8 @@ func TestRemovalCompletesThroughTheRemovedReplica(t *testing.T) {
 	listed, err := f.Servers[followers[0]].Client.ChangeReplicas(ctx, ledgertest.ChainID, ledgertest.NewProducerKey(), change, func(string) {})
 	require.NoError(t, err)
 	require.Equal(t, 4, len(listed.Replicas))
+	_, err = f.Servers[followers[0]].Client.ChangeReplicas(ctx, ledgertest.ChainID, ledgertest.NewProducerKey(), change, func(string) {})
+	require.ErrorContains(t, err, "pass a member's URL")
 }
 
 func TestEmptiedReplicaRejoinsAfterAllThatItsFlagsNameHaveMoved(t *testing.T) {

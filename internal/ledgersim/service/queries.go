@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net/http"
 	"net/url"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -235,7 +237,10 @@ func (q queryRoutes) getReplicaStatus(*http.Request) (ledgerapi.ReplicaStatus, e
 		status.IsLeader = leadership.IsLocal
 		status.Term = leadership.Term
 	} else if err := q.group.GetJoinError(); err != nil {
-		status.Waiting = err.Error()
+		status.Waiting, status.IsRemoved = err.Error(), errors.Is(err, consensus.ErrNotMember)
+	}
+	if _, isMember := q.peers.GetMembers().FindIndex(q.peers.Index); !isMember {
+		status.IsRemoved = true
 	}
 	return status, nil
 }
