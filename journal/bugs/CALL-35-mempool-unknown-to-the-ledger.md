@@ -11,4 +11,10 @@ A7 promises only that the ledger admitted the transaction, but the checker excus
 **Reproduction:** Submit a transfer behind an unused sequence number, rotate the key, and submit it again after each block. 699c950e and the newer code both answer `mempool` at the rotation's block and `queued` afterwards.
 Without the rotation, the ledger keeps the transfer.
 
-**State:** No fix caused it, and the node is unchanged. The checker now excuses a rotation of that sender between the admission and the probe. With that rule, and the sender added to the probe, the same record passes.
+**Fix:** With each block, the gateway checks every omitted transaction for what makes the ledger drop it: an expiry, a replaced authority, or transfers beyond the sender's balance. Such a one returns to `queued` before that block is reported, and is resubmitted at once.
+
+**Cost:** One lookup in the account table for each omitted transaction and block.
+
+**What remains:** The ledger announces no eviction from a full mempool. A node without the account table notices only an expiry.
+
+**Test:** `TestTransactionThatABlockInvalidatesLeavesStageMempool`.

@@ -11,3 +11,5 @@
 **Cost:** That route sends no orders, withdrawals or token transfers until the node is live.
 
 **Test:** `TestSyncingNodeSendsNoOperationThatASuccessorCouldMistakeForItsOwn`.
+
+**Second fix:** A halted node had the same fault, and now gives the same answer. A transaction that it had accepted before the halt is still resubmitted, for at most an hour. `TestHaltedNodeSendsNoOrderToTheLedger` replaces the expected failure.

@@ -48,6 +48,8 @@ type Gateway struct {
 	GetClosing func() *api.Closing
 	// IsSyncing reports that the node cannot tell yet whether the exchange has closed.
 	IsSyncing func() bool
+	// IsHalted reports that the node applies no more blocks, and so will never learn of a closing or a successor.
+	IsHalted func() bool
 
 	// relayFees is nil unless the ledger is an EVM chain.
 	relayFees *relayfees.Guard
@@ -57,6 +59,8 @@ type Gateway struct {
 	// blockTime is when the last block arrived, or nil.
 	blockTime atomic.Pointer[time.Time]
 	branch    atomic.Pointer[outcomes.Branch]
+	// head is that of the last AddBlock, and only its goroutine uses it.
+	head ledger.Header
 	// unloaded wakes loadAccounts.
 	unloaded wait.Signal
 }
@@ -65,11 +69,12 @@ type Gateway struct {
 func New(genesis *protocol.Genesis, base Ledger, findFinalHeight func(id ledger.Hash) uint64, logger *slog.Logger) *Gateway {
 	g := &Gateway{Outcomes: outcomes.NewIndex(genesis), ledger: base, logger: logger, unloaded: wait.NewSignal()}
 	g.GetClosing, g.IsSyncing = func() *api.Closing { return nil }, func() bool { return false }
+	g.IsHalted = func() bool { return false }
 	g.Accounts.Profile = genesis.Profile()
 	g.branch.Store(new(outcomes.Branch))
 	options := forwarder.Options{
 		ChainID: genesis.ChainID, Profile: genesis.Profile(), Ledger: base, FindHeight: g.Outcomes.FindHeightFrom, GetSequence: g.Accounts.GetSequence,
-		FindFinalHeight: findFinalHeight, CheckTransaction: g.checkTransaction, HandleChange: g.handleStateChange, Logger: logger,
+		FindFinalHeight: findFinalHeight, CheckTransaction: g.checkTransaction, IsInvalid: g.isInvalid, HandleChange: g.handleStateChange, Logger: logger,
 	}
 	if genesis.EVM != nil {
 		g.relayFees = relayfees.NewGuard(genesis.Custody.Address)
@@ -80,10 +85,10 @@ func New(genesis *protocol.Genesis, base Ledger, findFinalHeight func(id ledger.
 
 // checkTransaction refuses no transaction whose sequence number is used: that cannot execute, and its client needs the true outcome.
 func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal ledger.SubmitResult) {
-	isSyncing := g.IsSyncing()
+	isSyncing, isHalted := g.IsSyncing(), g.IsHalted()
 	transaction, closing := &submitted.Signed.Transaction, g.GetClosing()
 	isClosed := closing != nil && closing.Stage == api.ClosingClosed
-	isForSuccessor := (isClosed || (isSyncing && !isHarmless(submitted))) && isRejectedAfterClosing(transaction.Operations)
+	isForSuccessor := (isClosed || ((isSyncing || isHalted) && !isHarmless(submitted))) && isRejectedAfterClosing(transaction.Operations)
 	if !isForSuccessor && g.relayFees == nil {
 		return refusal
 	}
@@ -92,6 +97,9 @@ func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal le
 	}
 	if isForSuccessor && !isClosed {
 		message := "the node is syncing, so it cannot tell whether the exchange has closed; retry or use another node"
+		if isHalted {
+			message = "the node has halted, so it sends no operation that a successor of its exchange could execute; use another node"
+		}
 		return ledger.SubmitResult{ID: submitted.ID, Code: ledger.SubmitMempoolFull, Message: message}
 	}
 	if isForSuccessor {
@@ -106,7 +114,7 @@ func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal le
 	return refusal
 }
 
-// isHarmless reports whether submitted only cancels or revokes, so that a syncing node may send it to whichever exchange runs.
+// isHarmless reports whether submitted only cancels or revokes, so that a syncing or halted node may send it to whichever exchange runs.
 func isHarmless(submitted *forwarder.Transaction) bool {
 	return submitted.IsUrgent && !slices.ContainsFunc(submitted.Signed.Transaction.Operations, func(operation ledger.Operation) bool {
 		decoded, _ := protocol.DecodeOperation(operation.Data)
@@ -126,6 +134,29 @@ func isRejectedAfterClosing(operations []ledger.Operation) (isRejected bool) {
 		isRejected = isRejected || (err == nil && decoded != nil && !exchange.IsAllowedAfterClosing(decoded))
 	}
 	return isRejected
+}
+
+// isInvalid reports whether pending has expired, is signed under a replaced authority, or transfers more than its sender has.
+func (g *Gateway) isInvalid(pending *ledger.Transaction) bool {
+	if (pending.ExpiryHeight != 0 && pending.ExpiryHeight <= g.head.Height) || (pending.ExpiryTimeMs != 0 && pending.ExpiryTimeMs < g.head.TimestampMs) {
+		return true
+	}
+	if pending.AuthorityVersion < g.Accounts.GetAuthorityVersion(pending.Sender) {
+		return true
+	}
+	if !slices.ContainsFunc(pending.Operations, func(operation ledger.Operation) bool { return operation.Transfer != nil }) {
+		return false
+	}
+	account, isKnown := g.Accounts.GetAccount(pending.Sender)
+	for _, operation := range pending.Operations {
+		if transfer := operation.Transfer; isKnown && transfer != nil && transfer.To != pending.Sender {
+			if transfer.Amount > account.Balances[transfer.Coin] {
+				return true
+			}
+			account.Balances[transfer.Coin] -= transfer.Amount
+		}
+	}
+	return false
 }
 
 // handleStateChange leaves an included transaction to AddBlock. Otherwise a block would wake all of its requests at
@@ -160,6 +191,7 @@ func (g *Gateway) AddBlock(updates ...chainfeed.Update) {
 		g.Accounts.AddBlock(update.Source, update.BlockHash)
 	}
 	changedIDs, isContinuous := g.Outcomes.AddBlock(updates...)
+	g.head = updates[len(updates)-1].Source.Header
 	g.Forwarder.HandleBlock(updates[0].Height, updates[len(updates)-1].Height)
 	g.branch.Store(g.Outcomes.CopyBranch())
 	if isContinuous {

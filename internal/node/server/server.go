@@ -181,6 +181,7 @@ func New(options Options) (*Server, error) {
 	s.gateway.ReadChain = options.Backend.ReadChain
 	s.gateway.GetClosing = func() *api.Closing { return options.Backend.GetStatus().Settlement.Closing }
 	s.gateway.IsSyncing = func() bool { return options.Backend.GetStatus().State == api.StateSyncing }
+	s.gateway.IsHalted = func() bool { return options.Backend.GetStatus().State == api.StateHalted }
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
 	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)

@@ -118,6 +118,19 @@ func (t *Table) GetSequence(address ledger.Address, lane uint8) (sequence uint64
 	return t.state.Accounts[index].Sequences[lane], true
 }
 
+// GetAuthorityVersion is GetAccount for the authority version, which is 0 if the table lacks the account.
+func (t *Table) GetAuthorityVersion(address ledger.Address) uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.state == nil {
+		return 0
+	}
+	if index, exists := t.state.indexes[address]; exists {
+		return t.state.Accounts[index].AuthorityVersion
+	}
+	return 0
+}
+
 // GetFinalCounters returns the next sequence number of a lane, and the account's authority version, after the last final
 // block. Both are 0 if the table lacks the account or a block that is not final.
 func (t *Table) GetFinalCounters(address ledger.Address, lane uint8) (sequence, authorityVersion uint64) {

@@ -35,6 +35,8 @@ type Options struct {
 	// CheckTransaction, unless nil, returns the node's refusal of a new transaction with valid signatures, or the zero value.
 	// It is called without the lock.
 	CheckTransaction func(*Transaction) ledger.SubmitResult
+	// IsInvalid, unless nil, reports whether the block of HandleBlock makes the ledger drop a pending transaction.
+	IsInvalid func(*ledger.Transaction) bool
 	// HandleChange is called after the State of a transaction has changed.
 	HandleChange func(id ledger.Hash, stage api.Stage)
 	Logger       *slog.Logger

@@ -60,7 +60,8 @@ type entry struct {
 // pool is the state of a Forwarder. It is not safe for concurrent use.
 type pool struct {
 	limits
-	// findHeight and getSequence are those of Options.
+	// findHeight, getSequence and isInvalid are those of Options.
+	isInvalid   func(*ledger.Transaction) bool
 	findHeight  func(id ledger.Hash, heightMin uint64) uint64
 	getSequence func(ledger.Address, uint8) (uint64, bool)
 	// handleChange is called after the State of a transaction has changed.
@@ -108,7 +109,7 @@ type pool struct {
 
 func newPool(options Options) *pool {
 	return &pool{
-		limits: newLimits(options.Profile), signerBytes: make(map[ledger.PublicKey]int),
+		limits: newLimits(options.Profile), signerBytes: make(map[ledger.PublicKey]int), isInvalid: options.IsInvalid,
 		findHeight: options.FindHeight, getSequence: options.GetSequence, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},

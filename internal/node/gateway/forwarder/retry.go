@@ -126,6 +126,10 @@ func (p *pool) handleBlock(firstHeight, height uint64, now time.Time) {
 		case isFork || isReplaced:
 			p.resubmitEntry(held, now)
 		default:
+			if held.Stage == api.StageMempool && p.isInvalid != nil && p.isInvalid(&held.Signed.Transaction) {
+				held.retryWaitedBlocks, held.isAnswerOutdated = 0, held.isBusy
+				p.setState(held, State{Stage: api.StageQueued, Result: held.Result})
+			}
 			p.recordOmission(held, now)
 		}
 	}
