@@ -95,7 +95,7 @@ type OperationOutcome struct {
 	Payout          *Payout        `json:"payout,omitempty"`
 	OrderCount      *int           `json:"order_count,omitempty" doc:"The orders that a cancel_all or a replace_ladder cancelled, or the account's open orders when a schedule_cancel_all was applied. 0 if the operation was rejected."`
 	IsUnusedAccount bool           `json:"is_unused_account,omitempty" doc:"A cancel_all or a schedule_cancel_all was rejected, and account has never held funds on the exchange."`
-	TradedAccount   ledger.Address `json:"traded_account,omitzero" doc:"A cancel_all or a schedule_cancel_all named no account and covered no order, and its key has last acted for this account, which it probably meant."`
+	TradedAccount   ledger.Address `json:"traded_account,omitzero" doc:"A cancel_all or a schedule_cancel_all named no account and covered no order, and its key probably meant this account: it has last acted for it, or has its grant and its first funds from it."`
 }
 
 // QuoteOutcome is what a ladder did with one quote. The order's later state is found by its id.

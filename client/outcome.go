@@ -111,7 +111,7 @@ func interpretOutcome(identity UnconfirmedError, original *api.TransactionLookup
 	err := checkRejection(identity, &outcome, options)
 	for _, operation := range outcome.Operations {
 		if err == nil && !operation.TradedAccount.IsZero() && !options.namesAccount {
-			err = fmt.Errorf("%w: key %s has last traded for account %s", ErrUnusedAccount, identity.Sender, operation.TradedAccount)
+			err = fmt.Errorf("%w: key %s has last traded for account %s, or has its grant and its funds from it", ErrUnusedAccount, identity.Sender, operation.TradedAccount)
 		}
 	}
 	if errors.Is(err, ErrUnusedAccount) && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {

@@ -183,8 +183,11 @@ func TestSubmittedOrSettledSwitchNamesItsAccount(t *testing.T) {
 	s.requireOutput(0, "trade-key grant --expires-in 1000000 "+tradeKey, "")
 	s.requireOutput(0, "transfer 1 KAL "+tradeKey, "")
 	owner := s.Network.Network.TraderKey(0).Address().String()
-	for sequence, test := range []struct{ flags, pattern string }{
-		{"", "covers 0 orders of account " + tradeKey}, {" --account " + owner, "covers 0 orders of account " + owner},
+	for sequence, test := range []struct {
+		exitCode       int
+		flags, pattern string
+	}{
+		{1, "", "(?s)covers 0 orders of account " + tradeKey + ".*add --account"}, {0, " --account " + owner, "covers 0 orders of account " + owner},
 	} {
 		path := fmt.Sprint(sequence, ".json")
 		unconfirmed := &client.UnconfirmedError{
@@ -193,8 +196,8 @@ func TestSubmittedOrSettledSwitchNamesItsAccount(t *testing.T) {
 		id := s.requireOutput(0, "cancel-after 10000 --unsigned "+path+" --from "+tradeKey+test.flags, `Transaction +(\w+)`)[1]
 		require.NoError(t, unconfirmed.TransactionID.UnmarshalText([]byte(id)))
 		s.requireOutput(0, "tx sign --key $NEW_KEY "+path, "")
-		s.requireOutput(0, "tx submit "+path, test.pattern)
-		s.requireOutput(0, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", test.pattern)
+		s.requireOutput(test.exitCode, "tx submit "+path, test.pattern)
+		s.requireOutput(test.exitCode, cli.FormatSettleArguments(unconfirmed)+" --key $NEW_KEY", test.pattern)
 	}
 }
 

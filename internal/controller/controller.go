@@ -75,9 +75,8 @@ type Controller struct {
 	// missedBlocks the number of blocks after it.
 	excusedHeight uint64
 	missedBlocks  uint64
-	// headAtMs is when the head block was applied. mayFollowReorg is set if that was at once after its parent, on an EVM chain.
-	headAtMs       uint64
-	mayFollowReorg bool
+	// chainExcusedHeights holds, by height modulo its length, the excusedHeight that the chain up to that block implies.
+	chainExcusedHeights [ledger.FinalityDepth + 2]uint64
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt
@@ -141,6 +140,9 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.isChainObsolete = false
 	c.nonFinalBlocks = replay.FinalityQueue{}
 	c.excusedHeight = chain.Head().Height
+	for index := range c.chainExcusedHeights {
+		c.chainExcusedHeights[index] = c.excusedHeight
+	}
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
 	c.feed = pricefeed.New(c.config.Genesis)
 	c.unsampledBlock = nil

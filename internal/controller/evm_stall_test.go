@@ -13,37 +13,48 @@ import (
 )
 
 // A derived header has no branch number, so only their timing shows a node that missed the orphans that blocks are a reorg's.
+// Every node must give one answer for a block, whenever it has arrived and whatever orphans have preceded it.
 func TestReorgIsNoStallButTwoMissedBlocksAre(t *testing.T) {
-	for _, test := range []struct {
-		appliesOrphans bool
-		intervalMs     uint64
-		expected       api.SettlementState
-	}{{true, 0, api.SettlementPaying}, {false, 0, api.SettlementPaying}, {false, ledger.DefaultIntervalMs, api.SettlementStalled}} {
-		var nowMs uint64
-		genesis := replaytest.NewGenesis(4, 1)
-		replaytest.ConvertToEVM(genesis)
-		node, producer := controller.New(controller.Config{Genesis: genesis}, require.Value(replay.New(genesis))), replaytest.NewProducer(genesis)
-		node.ObserveLedgerHeight(genesis.Start.Height)
-		applyBlock := func(encoded []byte) {
-			nowMs += test.intervalMs
-			node.AdvanceTime(nowMs)
-			require.Value(node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(encoded))))
-			node.TakeOutput()
+	const paying, stalled = api.SettlementPaying, api.SettlementStalled
+	for hasPost, expected := range map[bool][]api.SettlementState{false: {paying, paying, paying, stalled}, true: {paying, stalled, stalled, stalled}} {
+		for _, appliesOrphans := range []bool{false, true} {
+			for _, intervalMs := range []uint64{0, ledger.DefaultIntervalMs} {
+				require.Equal(t, expected, listStatesAfterReorg(hasPost, appliesOrphans, intervalMs))
+			}
 		}
-		trader := replaytest.TraderAddress(0)
-		applyBlock(producer.Produce(producer.NewDeposit(trader, replaytest.Coin, 5000, ""),
-			producer.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader})))
-		if orphan := producer.Produce(); test.appliesOrphans {
-			applyBlock(orphan)
-		}
-		producer.Fork(1)
-		applyBlock(producer.Produce())
-		applyBlock(producer.Produce())
-		require.Equal(t, test.expected, node.GetSettlement().State)
-		test.intervalMs = ledger.DefaultIntervalMs
-		for range ledger.FinalityDepth + 1 {
-			applyBlock(producer.Produce())
-		}
-		require.Equal(t, api.SettlementStalled, node.GetSettlement().State)
 	}
+}
+
+// listStatesAfterReorg returns the state after each of four blocks that miss a batch. The first replaces an orphan.
+func listStatesAfterReorg(hasPost, appliesOrphans bool, intervalMs uint64) (states []api.SettlementState) {
+	var nowMs uint64
+	genesis, signingKey := replaytest.NewGenesis(4, 1), ledger.NewEVMPrivateKey(ledger.Seed{1})
+	replaytest.ConvertToEVM(genesis)
+	genesis.Operators[0].SigningKey = signingKey.PublicKey()
+	node, producer := controller.New(controller.Config{Genesis: genesis}, require.Value(replay.New(genesis))), replaytest.NewProducer(genesis)
+	node.ObserveLedgerHeight(genesis.Start.Height)
+	applyBlock := func(encoded []byte) {
+		nowMs += intervalMs
+		node.AdvanceTime(nowMs)
+		require.Value(node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(encoded))))
+		node.TakeOutput()
+	}
+	trader := replaytest.TraderAddress(0)
+	applyBlock(producer.Produce(producer.NewDeposit(trader, replaytest.Coin, 5000, ""),
+		producer.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader})))
+	if orphan := producer.Produce(); appliesOrphans {
+		applyBlock(orphan)
+	}
+	producer.Fork(1)
+	batchID := node.Chain().State().Payouts().Outstanding()[0].ID
+	for index := range 4 {
+		var transactions []ledger.IncludedTransaction
+		if hasPost && index == 1 {
+			post := protocol.PostSignatures{Signatures: []protocol.PostedSignature{{BatchID: batchID, Signature: signingKey.Sign(batchID)}}}
+			transactions = append(transactions, producer.NewOperations(signingKey.Address(), post))
+		}
+		applyBlock(producer.Produce(transactions...))
+		states = append(states, node.GetSettlement().State)
+	}
+	return states
 }

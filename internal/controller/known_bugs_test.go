@@ -3,13 +3,9 @@ package controller_test
 import (
 	"testing"
 
-	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
-	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
-	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/protocol"
 )
 
 func TestExpectedFailureSnapshotAboveTheSavedHeadsHidesNoLostBlock(t *testing.T) {
@@ -37,25 +33,4 @@ func TestExpectedFailureSnapshotAboveTheSavedHeadsHidesNoLostBlock(t *testing.T)
 	t.Run("above", func(t *testing.T) {
 		require.ExpectedFailure(t, "REPLICA-14", restartFromSnapshot(t, 25) == controller.Live)
 	})
-}
-
-func TestExpectedFailureEVMNodesAgreeAboutAStallAtOneBlock(t *testing.T) {
-	getStateAfterMissedBlocks := func(lastIntervalMs uint64) api.SettlementState {
-		genesis, trader, nowMs := replaytest.NewGenesis(4, 1), replaytest.TraderAddress(0), uint64(0)
-		replaytest.ConvertToEVM(genesis)
-		node, producer := controller.New(controller.Config{Genesis: genesis}, require.Value(replay.New(genesis))), replaytest.NewProducer(genesis)
-		node.ObserveLedgerHeight(genesis.Start.Height)
-		first := producer.Produce(producer.NewDeposit(trader, replaytest.Coin, 5000, ""),
-			producer.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader}))
-		blocks := [][]byte{first, producer.Produce(), producer.Produce()}
-		for index, intervalMs := range []uint64{ledger.DefaultIntervalMs, ledger.DefaultIntervalMs, lastIntervalMs} {
-			nowMs += intervalMs
-			node.AdvanceTime(nowMs)
-			require.Value(node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(blocks[index]))))
-			node.TakeOutput()
-		}
-		return node.GetSettlement().State
-	}
-	require.Equal(t, api.SettlementStalled, getStateAfterMissedBlocks(ledger.DefaultIntervalMs))
-	require.ExpectedFailure(t, "RECORD-302", getStateAfterMissedBlocks(ledger.DefaultIntervalMs/3) == api.SettlementPaying)
 }

@@ -44,18 +44,43 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	}
 	c.excusedHeight = max(c.excusedHeight, excusedHeight)
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
-	c.mayFollowReorg, c.headAtMs = c.config.Genesis.ChainID.IsEVM() && c.nowMs < c.headAtMs+c.getIntervalMs()/2, c.nowMs
+}
+
+// updateChainExcusedHeight is updateMissedBlocks without the excuse of a fork.
+func (c *Controller) updateChainExcusedHeight(head *event.Block) {
+	excusedHeight, count := head.Height, uint64(len(c.chainExcusedHeights))
+	if c.hasMissedBatch(head) {
+		excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
+	}
+	c.chainExcusedHeights[head.Height%count] = max(c.chainExcusedHeights[(head.Height-1)%count], excusedHeight)
+}
+
+// getReportedExcusedHeight returns the block from which every node counts a stall. A derived header names no branch, so on
+// an EVM chain only some nodes know of a reorg, and none may use that.
+func (c *Controller) getReportedExcusedHeight() uint64 {
+	if c.config.Genesis.ChainID.IsEVM() {
+		return c.chainExcusedHeights[c.chain.Head().Height%uint64(len(c.chainExcusedHeights))]
+	}
+	return c.excusedHeight
 }
 
 // isBatchOverdue reports whether blocks have missed the oldest batch for stallMs. On an EVM chain whose finality lags, the
-// contract accepts a batch several heights before a derived block shows that. A derived header names no branch either, so
-// blocks that arrive at once may be those of a reorg whose orphans this node has not seen.
+// contract accepts a batch several heights before a derived block shows that. The blocks of a reorg appear at once, so
+// there they count only beside a post, which shows that a signer has had time to react.
 func (c *Controller) isBatchOverdue() bool {
 	batches, missedBlocksMin := c.listSignableBatches(), c.countBlocks(stallMs)
-	if c.mayFollowReorg {
+	if c.config.Genesis.ChainID.IsEVM() && !c.hasAnyPost() {
 		missedBlocksMin += ledger.FinalityDepth
 	}
-	return c.missedBlocks >= missedBlocksMin && (len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
+	return c.chain.Head().Height >= c.getReportedExcusedHeight()+missedBlocksMin &&
+		(len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
+}
+
+func (c *Controller) hasAnyPost() bool {
+	for range c.getRegistry().ValidPosts {
+		return true
+	}
+	return false
 }
 
 // GetHaltedSettlement is GetSettlement for a node that has halted, also in an earlier run.
@@ -164,7 +189,7 @@ func (c *Controller) collectEvidence() signingEvidence {
 		}
 		evidence.missing = append(evidence.missing, operator.Owner)
 		// A correct node has posted by then, and sends no heartbeat ahead of a post.
-		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.excusedHeight+c.countBlocks(postingMs)
+		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.getReportedExcusedHeight()+c.countBlocks(postingMs)
 		if health == registry.Healthy && hasSeenMiss {
 			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}

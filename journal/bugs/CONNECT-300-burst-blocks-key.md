@@ -13,3 +13,5 @@
 **Test:** `TestTransactionOnAnEVMChainFitsANewAccountsFeeWindow` and `TestOrdersOnAnEVMChainWaitUnsignedUntilEarlierOnesArePaid`.
 
 **Failed attempt:** The bound on a transaction alone passed the reproduction, but only 291 orders executed. The gateway delayed the signed ones beyond their deadline, and the switch still fired.
+
+**Second fix:** Such a transaction of the Go or TypeScript client still blocked its key. The gateway now refuses one that exceeds the window by itself with `insufficient_funds`, so the client replaces it with a no-op and fails the call. `TestTransactionAboveTheWindowIsRefusedForGood` replaces the expected failure.

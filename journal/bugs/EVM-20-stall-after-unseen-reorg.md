@@ -11,3 +11,5 @@
 **Cost:** A node that has just caught up can report a new stall one block late.
 
 **Test:** `TestReorgIsNoStallButTwoMissedBlocksAre`, which replaces the test that expected the bug.
+
+**Later:** The fix of [RECORD-302](RECORD-302-nodes-disagree-about-a-stall.md) replaced the arrival time by the signers' posts.

@@ -87,17 +87,18 @@ func Run(ctx context.Context, options Options) (err error) {
 			}
 		}, "newPendingTransactions", true)
 	})
-	routes := newRoutes(server.NewHandler(chain, endpoint, mempool), chainFollower.CheckCurrent)
+	routes := newRoutes(server.NewHandler(chain, endpoint, mempool), chainFollower.CheckCurrent, chainFollower.CheckRecent)
 	routes.Handle("GET /metrics", newMetricsHandler(chain, endpoint, files, options.Fees))
 	return httpserve.Serve(ctx, options.Listener, routes)
 }
 
 // newRoutes returns ledgerAPI with the answer 503 while checkCurrent fails, because a node takes the derived head for the
-// chain's. Only the routes whose answers hold at any head are exempt.
-func newRoutes(ledgerAPI http.Handler, checkCurrent func(now time.Time) error) *http.ServeMux {
-	requireCurrent := func(lead time.Duration) http.HandlerFunc {
+// chain's. Only the routes whose answers hold at any head are exempt. A transaction's status needs checkRecent, because a node
+// turns an unknown one into a 404.
+func newRoutes(ledgerAPI http.Handler, checkCurrent, checkRecent func(now time.Time) error) *http.ServeMux {
+	requireCurrent := func(check func(time.Time) error, lead time.Duration) http.HandlerFunc {
 		return func(writer http.ResponseWriter, request *http.Request) {
-			if err := checkCurrent(time.Now().Add(lead)); err != nil {
+			if err := check(time.Now().Add(lead)); err != nil {
 				httpserve.WriteError(writer, http.StatusServiceUnavailable, err.Error())
 				return
 			}
@@ -105,8 +106,9 @@ func newRoutes(ledgerAPI http.Handler, checkCurrent func(now time.Time) error) *
 		}
 	}
 	routes := http.NewServeMux()
-	routes.Handle("/", requireCurrent(0))
-	routes.Handle("GET /v1/info", requireCurrent(nodeProbeTimeout))
+	routes.Handle("/", requireCurrent(checkCurrent, 0))
+	routes.Handle("GET /v1/info", requireCurrent(checkCurrent, nodeProbeTimeout))
+	routes.Handle("GET /v1/transactions/{id}", requireCurrent(checkRecent, 0))
 	for _, pattern := range []string{"GET /v1/blocks", "GET /v1/blocks/{height}", "GET /v1/accounts/{address}/at/{height}", ledgerapi.RelayPath, ledgerapi.ResumePath} {
 		routes.Handle(pattern, ledgerAPI)
 	}

@@ -14,7 +14,7 @@ import (
 func requestRoute(route string, checkCurrent func(time.Time) error) int {
 	method, path, _ := strings.Cut(route, " ")
 	recorder := httptest.NewRecorder()
-	newRoutes(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), checkCurrent).ServeHTTP(recorder, httptest.NewRequest(method, path, nil))
+	newRoutes(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), checkCurrent, checkCurrent).ServeHTTP(recorder, httptest.NewRequest(method, path, nil))
 	return recorder.Code
 }
 
@@ -44,4 +44,14 @@ func TestProbeFailsEarlyEnoughForTheNodeToBeStaleInTime(t *testing.T) {
 		return nil
 	})
 	require.Equal(t, false, checkedTime.Before(earliestTime))
+}
+
+func TestOnlyATransactionsStatusFailsAtOnceWithTheEndpoint(t *testing.T) {
+	t.Parallel()
+	routes := newRoutes(http.NotFoundHandler(), func(time.Time) error { return nil }, func(time.Time) error { return errors.New("no answer") })
+	for path, expected := range map[string]int{"/v1/transactions/a": http.StatusServiceUnavailable, "/v1/accounts/a": http.StatusNotFound} {
+		recorder := httptest.NewRecorder()
+		routes.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+		require.Equal(t, expected, recorder.Code)
+	}
 }

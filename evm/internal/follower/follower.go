@@ -36,6 +36,8 @@ const (
 	pollDelayMax     = time.Second
 	// currentTimeout outlasts a failed poll and the restart of an endpoint.
 	currentTimeout = 10 * time.Second
+	// recentTimeout is one height, in which a working endpoint answers several polls.
+	recentTimeout = ledger.DefaultIntervalMs * time.Millisecond
 	// finalityDelayMax is twice the longest delay with which any exchange was launched.
 	finalityDelayMax = time.Minute
 )
@@ -47,7 +49,7 @@ const DefaultBlockAgeMax = 20 * time.Second
 // is faulty, or an earlier one was and the store must be deleted.
 var ErrFinalConflict = errors.New("the endpoint's chain conflicts with a final block of the store")
 
-// Follower is the only writer of its store. Only CheckCurrent is thread-safe.
+// Follower is the only writer of its store. Only CheckCurrent and CheckRecent are thread-safe.
 type Follower struct {
 	// BlockAgeMax is the age of the endpoint's latest block from which the store is not current. 0 suits a chain that produces
 	// blocks on demand.
@@ -61,6 +63,8 @@ type Follower struct {
 	latestSeenTime time.Time
 	// progress is nil until the store has had all heights.
 	progress atomic.Pointer[progress]
+	// hasFailed is set while the last ExtendChain has returned an error.
+	hasFailed atomic.Bool
 }
 
 // progress describes the last step after which the store had every height that the endpoint allowed.
@@ -113,6 +117,14 @@ func (f *Follower) CheckCurrent(now time.Time) error {
 	}
 }
 
+// CheckRecent is CheckCurrent without its tolerance of a failing endpoint, for an answer that says that something is absent.
+func (f *Follower) CheckRecent(now time.Time) error {
+	if last := f.progress.Load(); last != nil && (f.hasFailed.Load() || now.Sub(last.stepTime) >= recentTimeout) {
+		return errors.New("the deriver's last request to its EVM endpoint has failed, or has had no answer")
+	}
+	return f.CheckCurrent(now)
+}
+
 func convertTimestamp(header *types.Header) time.Time {
 	return time.Unix(int64(min(header.Time, math.MaxInt64/1000)), 0)
 }
@@ -132,6 +144,7 @@ func (f *Follower) recordProgress(latest *types.Header, finalityDelay time.Durat
 
 // ExtendChain stores up to heightsPerStepMax blocks that the chain's finality allows, and reports whether there were any.
 func (f *Follower) ExtendChain(ctx context.Context) (isExtended bool, err error) {
+	defer func() { f.hasFailed.Store(err != nil) }()
 	head, _ := f.store.GetHead()
 	blocksPerHeight := f.store.Deployment.BlocksPerHeight
 	latest, err := f.fetchHeader(ctx, rpc.LatestBlockNumber)

@@ -1,6 +1,7 @@
 package follower_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -55,4 +56,21 @@ func TestFollowerIsNotCurrentWhileTheFinalizedTagIsFrozen(t *testing.T) {
 	c.MineEmptyBlocks(1)
 	require.NoError(t, d.catchUp())
 	require.NoError(t, d.follower.CheckCurrent(startTime))
+}
+
+func TestFollowerIsNotRecentAfterOneFailedOrMissingAnswer(t *testing.T) {
+	t.Parallel()
+	d, startTime := newDeriver(t, deployCustody(t, 1), 0), time.Now()
+	d.follower.BlockAgeMax = 0
+	require.NoError(t, d.catchUp())
+	require.NoError(t, d.follower.CheckRecent(startTime))
+	require.ErrorContains(t, d.follower.CheckRecent(time.Now().Add(3*time.Second)), "no answer")
+	ctx, cancel := context.WithDeadline(t.Context(), startTime)
+	defer cancel()
+	_, err := d.follower.ExtendChain(ctx)
+	require.Equal(t, true, err != nil)
+	require.NoError(t, d.follower.CheckCurrent(startTime))
+	require.ErrorContains(t, d.follower.CheckRecent(startTime), "has failed")
+	require.NoError(t, d.catchUp())
+	require.NoError(t, d.follower.CheckRecent(startTime))
 }

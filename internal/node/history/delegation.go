@@ -29,11 +29,32 @@ func (v *View) FindTradedAccount(key ledger.Address) (account ledger.Address) {
 		if !v.decodeValue(value, &last) {
 			break
 		}
-		query := PageQuery{From: Position{Height: position.Height}, Before: Newest, CountMax: 1}
-		if own := listPage(v, tableOrdersByOwner, key[:], query, func(order *Order) bool { return !order.IsRejected }); len(own.Records) == 0 {
+		if !v.hasAcceptedOrder(key, position.Height) {
 			return last.account
 		}
 		break
 	}
 	return account
+}
+
+func (v *View) hasAcceptedOrder(owner ledger.Address, heightMin uint64) bool {
+	query := PageQuery{From: Position{Height: heightMin}, Before: Newest, CountMax: 1}
+	return len(listPage(v, tableOrdersByOwner, owner[:], query, func(order *Order) bool { return !order.IsRejected }).Records) > 0
+}
+
+// FindFunder returns the other account from which key got its first retained funds, unless an accepted order of its own has closed.
+func (v *View) FindFunder(key ledger.Address) (funder ledger.Address) {
+	query := PageQuery{Before: Newest, IsAscending: true, CountMax: 1}
+	deposits := listPage(v, tableDepositsByOwner, key[:], query, func(deposit *Deposit) bool { return deposit.RefundReason == protocol.ReasonNone }).Records
+	transfers := listPage[TokenTransfer](v, tableTransfersByOwner, key[:], query, nil).Records
+	switch {
+	case len(deposits) > 0 && (len(transfers) == 0 || deposits[0].Height <= transfers[0].Height):
+		funder = deposits[0].From
+	case len(transfers) > 0:
+		funder = transfers[0].From
+	}
+	if funder == key || funder.IsZero() || v.hasAcceptedOrder(key, 0) {
+		return ledger.Address{}
+	}
+	return funder
 }

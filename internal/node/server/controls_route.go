@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -50,10 +51,27 @@ func (s *Server) newUsageResolver(findTradedAccount func() ledger.Address) rende
 
 // readTradedAccount returns zero if the history cannot be read.
 func (s *Server) readTradedAccount(key ledger.Address) (account ledger.Address) {
-	if err := s.history.Read(func(view *history.View) { account = view.FindTradedAccount(key) }); err != nil {
+	if err := s.history.Read(func(view *history.View) { account = s.findIntendedAccount(view, key) }); err != nil {
 		return ledger.Address{}
 	}
 	return account
+}
+
+// findIntendedAccount returns the account for which key has last acted, or else the one that has both funded it first and granted it.
+// Anyone can grant any address, so a grant alone would let a stranger fail a new trader's dead-man switch.
+func (s *Server) findIntendedAccount(view *history.View, key ledger.Address) ledger.Address {
+	if account := view.FindTradedAccount(key); !account.IsZero() {
+		return account
+	}
+	funder := view.FindFunder(key)
+	if funder.IsZero() {
+		return funder
+	}
+	controls, _, _ := readState(s, 0, func(state *exchange.State) exchange.Controls { return state.GetControls(funder) })
+	if !slices.ContainsFunc(controls.TradeKeys, func(grant exchange.TradeKey) bool { return grant.Key == key }) {
+		return ledger.Address{}
+	}
+	return funder
 }
 
 func renderTradeKeys(controls exchange.Controls) []api.TradeKey {

@@ -183,7 +183,7 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID 
 	if err := r.server.limits.chargeClient(sender, len(transaction.Operations)/outcomesPerCost); err != nil {
 		return lookup, err
 	}
-	resolveUsage := r.server.newUsageResolver(func() ledger.Address { return r.view.FindTradedAccount(transaction.Sender) })
+	resolveUsage := r.server.newUsageResolver(func() ledger.Address { return r.server.findIntendedAccount(r.view, transaction.Sender) })
 	r.RenderTransaction(&lookup, &transaction, resolveUsage, func(index int, account ledger.Address) (*api.Order, *api.Payout) {
 		return r.resolveEffect(id, &transaction, transaction.Operations[index], account)
 	})

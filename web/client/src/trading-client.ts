@@ -420,7 +420,7 @@ export class TradingClient extends SigningClient {
     if (outcome.traded_account && !this.namesAccount) {
       const summary =
         `The call covers no order, because it acted for the key's own address ${this.address}. ` +
-        `That key last traded for ${outcome.traded_account}; name either address in the option account.`;
+        `That key last traded for ${outcome.traded_account}, or has its grant and its funds from it; name either address in the option account.`;
       throw convertRejection({ kind: outcome.kind, summary, is_unused_account: true }, id);
     }
     return inclusion && { ...inclusion, account: this.address, orderCount: outcome.order_count };

@@ -172,7 +172,12 @@ func (g *Guard) checkRequest(state *exchange.State, checked *request) ledger.Sub
 			return newRefusal(ledger.SubmitInsufficientFunds, "the available funds of %s cover operation_fee %d times, but its pending operations cost it %d times",
 				payer, payableCount, pendingCount)
 		}
-		if window := getCount(g.windows, payer, initialWindow); pendingCount > window+orderCount {
+		window := getCount(g.windows, payer, initialWindow)
+		if count > window+orderCount { // No retry could succeed, because the later transactions that would widen the window wait behind it.
+			return newRefusal(ledger.SubmitInsufficientFunds, "the transaction costs %s operation_fee %d times, and the maximum is %d until it has paid more; split the transaction",
+				payer, count, window)
+		}
+		if pendingCount > window+orderCount {
 			return newRefusal(ledger.SubmitMempoolFull, "the pending operations of %s cost operation_fee %d times, and the maximum is %d until it has paid more; send fewer in each block",
 				payer, pendingCount, window)
 		}

@@ -268,3 +268,11 @@ func TestCancelThatTheExchangeRejectsForItsConditionsMustBePaid(t *testing.T) {
 		require.Equal(t, rulesVersion == protocol.ConditionsRulesVersion, submitCancel(protocol.ComputeExchangeID(f.custody)) == "")
 	}
 }
+
+// Clients repeat a transaction after ledger.SubmitMempoolFull, and replace it with a no-op after this refusal.
+func TestTransactionAboveTheWindowIsRefusedForGood(t *testing.T) {
+	f := newFixture(10_000)
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitTogether(slices.Repeat([]protocol.Operation{failingCancel}, initialWindow+1)...))
+	require.Equal(t, "", f.submitTogether(slices.Repeat([]protocol.Operation{failingCancel}, initialWindow)...))
+	require.Equal(t, ledger.SubmitMempoolFull, f.submitTogether(failingCancel))
+}

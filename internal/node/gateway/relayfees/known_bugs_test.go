@@ -1,7 +1,6 @@
 package relayfees
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -42,14 +41,4 @@ func TestExpectedFailureAccountWithAllFundsInOrdersRenewsItsSwitch(t *testing.T)
 	f.applyBlock()
 	refusal := f.submitRepeatedly(tradeKey, delegate(protocol.ScheduleCancelAll{Height: 900}), 1000)[1]
 	require.ExpectedFailure(t, "EVM-5", refusal == ledger.SubmitInsufficientFunds)
-}
-
-// Clients repeat a transaction after ledger.SubmitMempoolFull, and only later transactions could widen the window.
-func TestExpectedFailureTransactionAboveTheWindowIsAdmittedOrRefusedForGood(t *testing.T) {
-	f := newFixture(10_000)
-	transaction := f.NewOperations(tradeKey, slices.Repeat([]protocol.Operation{failingCancel}, initialWindow+1)...)
-	for range 10 * ledger.GapBlocksMax {
-		require.ExpectedFailure(t, "CONNECT-300", f.Admit(f.chain.State(), &transaction.Transaction).Code == ledger.SubmitMempoolFull)
-		f.applyBlock()
-	}
 }

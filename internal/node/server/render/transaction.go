@@ -18,7 +18,7 @@ type EffectResolver func(index int, account ledger.Address) (*api.Order, *api.Pa
 type AccountUsage struct {
 	Exists         bool
 	OpenOrderCount int
-	// FindTradedAccount is history.View.FindTradedAccount for the transaction's sender.
+	// FindTradedAccount returns the other account that the transaction's sender probably meant, or zero.
 	FindTradedAccount func() ledger.Address
 }
 

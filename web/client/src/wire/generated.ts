@@ -710,7 +710,7 @@ export interface components {
       summary: string;
       swap?: components["schemas"]["SwapOutcome"];
       token_transfer?: components["schemas"]["TokenTransfer"];
-      /** @description A cancel_all or a schedule_cancel_all named no account and covered no order, and its key has last acted for this account, which it probably meant. */
+      /** @description A cancel_all or a schedule_cancel_all named no account and covered no order, and its key probably meant this account: it has last acted for it, or has its grant and its first funds from it. */
       traded_account?: string;
     };
     Operator: {
