@@ -43,6 +43,10 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		},
 		HandleReport: func(report delivery.Report) { r.runStep(func() { r.controller.HandleDeliveryReport(report) }) },
 		SendMessage: func(message delivery.Message) {
+			// An older peer can own a regional shard only by a collision of its shard.OwnerID, or just after a downgrade.
+			if delivery.HasRegionalShard(message.Payload) && r.transport.GetProtocolVersion(message.To) < peer.RegionalShardProtocolVersion {
+				return
+			}
 			// The blocks of a replaced branch would halt each peer that starts again on the agreed one.
 			if !r.status.isHaltedByFinalFork() {
 				r.transport.Send(message.To, append([]byte{peer.KindDelivery}, message.Payload...))

@@ -29,6 +29,8 @@ const (
 	DifferencesParameter = "differences"
 	// WholeDifferencesParameter in the query of a stream with a format allows FrameDifference.
 	WholeDifferencesParameter = "whole_differences"
+	// RegionalShardsParameter in the query of a signer's stream of FormatShards allows updates with a regional shard.Manifest.
+	RegionalShardsParameter = "regional_shards"
 
 	frameHeaderBytes = 1 + 8 + 4
 )

@@ -28,7 +28,8 @@ func (c *Client) FollowBlockRange(
 
 // FollowShards implements shard.Source.
 func (c *Client) FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(shard.Update) error) error {
-	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s&%s&%s", fromHeight, ledgerapi.FormatShards, ledgerapi.DifferencesParameter, ledgerapi.WholeDifferencesParameter)
+	path := fmt.Sprintf("/v1/blocks?from=%d&format=%s&%s&%s&%s", fromHeight, ledgerapi.FormatShards,
+		ledgerapi.DifferencesParameter, ledgerapi.WholeDifferencesParameter, ledgerapi.RegionalShardsParameter)
 	return followStream(WithSigningKeys(ctx, keys), c, path, new(ledgerapi.StreamDecoder).DecodeUpdate, handle)
 }
 

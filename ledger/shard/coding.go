@@ -12,9 +12,13 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// dataBytesTarget is the shard size above which each owner gets several shards, so that it forwards
-// the first while it receives the next.
-const dataBytesTarget = 16 << 10
+const (
+	// dataBytesTarget is the shard size above which each owner gets several shards, so that it forwards
+	// the first while it receives the next.
+	dataBytesTarget = 16 << 10
+	// regionalDataBytesTarget is the same for links of 1 Gbit/s.
+	regionalDataBytesTarget = 64 << 10
+)
 
 // The constructor fails only for an invalid option.
 var compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
@@ -31,16 +35,32 @@ func EncodeBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, encoded []
 	if err := owners.Validate(); err != nil {
 		return nil, fmt.Errorf("shard owners: %w", err)
 	}
-	payload := compressor.EncodeAll(encoded, nil)
-	ownerCount := len(owners.Keys)
-	shardsPerOwner := min(divideRoundingUp(2*len(payload), ownerCount*dataBytesTarget), CountMax/ownerCount)
-	manifest := &Manifest{
-		SignedHeader: bytes.Clone(ledger.CutSignedHeader(encoded)),
-		BlockBytes:   len(encoded), PayloadBytes: len(payload), ShardCount: max(2, ownerCount*shardsPerOwner),
-	}
+	manifest := new(Manifest)
 	for _, owner := range owners.Keys {
 		manifest.Owners = append(manifest.Owners, ComputeOwnerID(owner.Key))
 	}
+	return encodeSignedSet(chainID, producer, manifest, encoded, compressor.EncodeAll(encoded, nil), dataBytesTarget)
+}
+
+// EncodeRegionalBlock is EncodeBlock for a Manifest with IsRegional. payload is encoded compressed with Zstandard.
+func EncodeRegionalBlock(chainID ledger.ChainID, producer *ledger.PrivateKey, encoded, payload []byte, owners []ledger.PublicKey) (*Set, error) {
+	if len(owners) == 0 || len(owners) > ledger.AuthorityKeysMax {
+		return nil, fmt.Errorf("owners has %d keys, expected 1 to %d", len(owners), ledger.AuthorityKeysMax)
+	}
+	manifest := &Manifest{IsRegional: true}
+	for _, owner := range owners {
+		manifest.Owners = append(manifest.Owners, ComputeOwnerID(owner))
+	}
+	// The coder would use the spare capacity of payload for its shards.
+	return encodeSignedSet(chainID, producer, manifest, encoded, slices.Clip(payload), regionalDataBytesTarget)
+}
+
+// encodeSignedSet sets all fields of manifest but Owners and IsRegional.
+func encodeSignedSet(chainID ledger.ChainID, producer *ledger.PrivateKey, manifest *Manifest, encoded, payload []byte, shardBytesTarget int) (*Set, error) {
+	ownerCount := len(manifest.Owners)
+	shardsPerOwner := min(divideRoundingUp(2*len(payload), ownerCount*shardBytesTarget), CountMax/ownerCount)
+	manifest.SignedHeader, manifest.ShardCount = bytes.Clone(ledger.CutSignedHeader(encoded)), max(2, ownerCount*shardsPerOwner)
+	manifest.BlockBytes, manifest.PayloadBytes = len(encoded), len(payload)
 	set, err := encodePayload(manifest, payload)
 	if err != nil {
 		return nil, err

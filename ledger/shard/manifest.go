@@ -50,7 +50,9 @@ type Manifest struct {
 	SignedHeader []byte
 	// BlockBytes is the size of the encoded block, and PayloadBytes its size after compression.
 	BlockBytes, PayloadBytes int
-	// Owners names custody's keys at the parent block. Shard i belongs to Owners[i%len(Owners)].
+	// IsRegional is set if Owners names the signers near one replica, which send these shards only to each other.
+	IsRegional bool
+	// Owners otherwise names custody's keys at the parent block. Shard i belongs to Owners[i%len(Owners)].
 	Owners     []OwnerID
 	ShardCount int
 	Root       ledger.Hash
@@ -83,7 +85,7 @@ func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 
 
 // Equal reports whether all fields of m and other, including the signatures, are equal.
 func (m *Manifest) Equal(other *Manifest) bool {
-	return bytes.Equal(m.appendTo(nil), other.appendTo(nil))
+	return m.IsRegional == other.IsRegional && bytes.Equal(m.appendTo(nil), other.appendTo(nil))
 }
 
 // Verify checks that producer signed m and its header, and returns that header.
@@ -103,7 +105,11 @@ func (m *Manifest) Verify(chainID ledger.ChainID, producer ledger.Producer) (led
 }
 
 func (m *Manifest) computeDigest(chainID ledger.ChainID) ledger.Hash {
-	return ledger.ComputeDigest("ledger/shard-manifest", chainID, m.appendSignedFields(nil))
+	domain := "ledger/shard-manifest"
+	if m.IsRegional {
+		domain = "ledger/regional-shard-manifest"
+	}
+	return ledger.ComputeDigest(domain, chainID, m.appendSignedFields(nil))
 }
 
 func (m *Manifest) appendSignedFields(buffer []byte) []byte {

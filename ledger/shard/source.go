@@ -15,6 +15,7 @@ type Source interface {
 	// FollowShards is ledger.Client.FollowBlocks, except that a block of at least GetBlockBytesMin arrives as
 	// one Update for each shard that keys own, in ascending order, or as its manifest if they own none.
 	// A block that is already final also needs a compressed size of FinalBlockBytesMin for that.
+	// A replica near the caller may send its regional shards of a block instead of the whole block, or before its other shards.
 	// During a split fork, the stream also carries the caller's shards of the other branch.
 	// After a fork, the Difference of a replacement may precede its shards, which then follow those of the new head.
 	FollowShards(ctx context.Context, fromHeight uint64, keys []*ledger.PrivateKey, handle func(Update) error) error
@@ -31,6 +32,7 @@ type Request struct {
 }
 
 // Update is a whole block, a manifest, or a manifest with one of its shards or with a Difference.
+// A regional manifest always has a shard.
 type Update struct {
 	// Block is the input of ledger.DecodeBlock. It is set if and only if Manifest is nil.
 	Block      []byte
@@ -48,7 +50,11 @@ const (
 	kindManifest
 	kindShard
 	kindDifference
+	kindRegionalShard
 )
+
+// IsRegionalUpdate reports whether an encoded Update has a regional shard, which release 699c950e cannot decode.
+func IsRegionalUpdate(encoded []byte) bool { return encoded[0] == kindRegionalShard }
 
 // AppendTo appends the encoding of u to buffer.
 func (u Update) AppendTo(buffer []byte) []byte {
@@ -61,7 +67,11 @@ func (u Update) AppendTo(buffer []byte) []byte {
 	if u.Shard == nil {
 		return u.Manifest.appendTo(append(buffer, kindManifest))
 	}
-	buffer = codec.AppendCount(u.Manifest.appendTo(append(buffer, kindShard)), u.Shard.Index)
+	kind := kindShard
+	if u.Manifest.IsRegional {
+		kind = kindRegionalShard
+	}
+	buffer = codec.AppendCount(u.Manifest.appendTo(append(buffer, kind)), u.Shard.Index)
 	buffer = codec.AppendCount(buffer, len(u.Shard.Proof))
 	for _, hash := range u.Shard.Proof {
 		buffer = append(buffer, hash[:]...)
@@ -77,9 +87,9 @@ func DecodeUpdate(encoded []byte) (update Update, err error) {
 		update.Block = reader.ReadBytes("block", BlockBytesMax)
 	case kindManifest:
 		update.Manifest = readManifest(reader)
-	case kindShard:
+	case kindShard, kindRegionalShard:
 		update.Manifest = readManifest(reader)
-		update.Shard = readShard(reader)
+		update.Manifest.IsRegional, update.Shard = kind == kindRegionalShard, readShard(reader)
 	case kindDifference:
 		update.Manifest = readManifest(reader)
 		update.Difference = readDifference(reader)

@@ -7,6 +7,9 @@
 // shards that it owns, once to each peer that lacks the block, so no shard can circulate. A network that lags
 // as a whole catches up by the same rule.
 //
+// Regional shards are an exception. Their owners are the signers near one replica, and each sends its own to the others
+// at once. They are never repaired: a node that cannot rebuild the block from them in 60 ms fetches it whole.
+//
 // Repair requests only missing shards, from peers that have the block and then from the ledger. It starts
 // after a timeout without verified progress, or at once if too few owners are connected. Blocks that the own
 // stream does not deliver come from a peer whose signed head is higher.

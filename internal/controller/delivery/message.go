@@ -35,6 +35,11 @@ func HasBlockData(payload []byte) bool {
 	return payload[0] == kindShardUpdate || payload[0] == kindBlockChunk
 }
 
+// HasRegionalShard reports whether the payload of a Message carries a regional shard.
+func HasRegionalShard(payload []byte) bool {
+	return len(payload) > 1 && payload[0] == kindShardUpdate && shard.IsRegionalUpdate(payload[1:])
+}
+
 type message interface {
 	appendTo(buffer []byte) []byte
 }

@@ -181,6 +181,9 @@ func (n *testNetwork) dispatchOutput(node *testNode, output Output) {
 				node.FinishBlockFetch(request, n.encodedByHeight[request.Block.Height])
 				return
 			}
+			if len(request.Indexes) == 0 {
+				require.NoError(n.t, node.HandleFetchedUpdate(shard.Update{Block: n.blocks[request.Block.Hash].encoded}))
+			}
 			for _, index := range request.Indexes {
 				require.NoError(n.t, node.HandleFetchedUpdate(n.blocks[request.Block.Hash].shards.GetUpdate(index)))
 			}

@@ -44,6 +44,9 @@ func (e *Engine) addUpdate(update shard.Update, isFromLedger bool) error {
 	if update.Manifest == nil {
 		return e.completeEntry(target, update.Block, nil)
 	}
+	if update.Manifest.IsRegional {
+		return e.addRegionalShard(target, update, isFromLedger)
+	}
 	coded, err := e.findOrAddCoding(target, update.Manifest)
 	if coded == nil {
 		return err
@@ -95,6 +98,7 @@ func (e *Engine) completeEntry(target *entry, encoded []byte, manifest *shard.Ma
 	}
 	e.recordEpoch(&target.Header, encoded)
 	target.encoded = encoded
+	target.regional.releaseShards()
 	if !e.store.isBacklogFull() {
 		target.decoded = &Block{VerifiedBlock: verified, Manifest: manifest, FirstDataAtMs: target.firstDataAtMs, CompletedAtMs: e.nowMs}
 	}

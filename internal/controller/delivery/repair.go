@@ -66,6 +66,7 @@ func (e *Engine) repairBlocks() {
 		if block.encoded != nil || slices.Index(needed, block) < index {
 			continue
 		}
+		e.repairRegionalBlock(block)
 		for _, incomplete := range block.codings {
 			e.repairShards(incomplete)
 			if incomplete.fetch != nil {
@@ -223,6 +224,9 @@ func (e *Engine) FinishFetch(request *Fetch) (hasFailed bool) {
 	block := e.store.findEntry(request.Block.Height, request.Block.Hash)
 	if block == nil || block.encoded != nil {
 		return false
+	}
+	if block.regional.fetch == request {
+		block.regional.fetch, hasFailed = nil, true
 	}
 	for _, fetched := range block.codings {
 		if fetched.fetch == request {

@@ -45,6 +45,7 @@ type entry struct {
 	decoded *Block
 	// codings has one element unless the ledger's replicas compress differently.
 	codings       []*coding
+	regional      regionalState
 	firstDataAtMs uint64
 	sizeBytes     int
 	// sentBytes bounds what each peer can download of this block, across requests and connections.
@@ -63,6 +64,8 @@ type coding struct {
 	ownedIndexes []int
 	// isOnLedger is set once the own ledger endpoint has sent manifest, so that it can serve the shards.
 	isOnLedger bool
+	// hasOtherCompressor is set once the shards could not be recomputed from the complete block.
+	hasOtherCompressor bool
 	// sentIndexes holds the shards that were sent on each connection, by its connectionID.
 	sentIndexes map[uint64]indexSet
 	shardRepair

@@ -144,6 +144,11 @@ func (e *Engine) findCoding(height uint64, root ledger.Hash) *coding {
 
 func (c *coding) isComplete() bool { return c.shardCount >= c.manifest.CountRequiredShards() }
 
+// canServe also holds for a block that regional shards or a difference have completed.
+func (c *coding) canServe() bool {
+	return c.isComplete() || (c.entry.encoded != nil && !c.hasOtherCompressor)
+}
+
 func (u *upload) addShardRequest(request *shardRequest) {
 	u.requestedShards = slices.DeleteFunc(u.requestedShards, func(earlier *shardRequest) bool { return earlier.root == request.root })
 	if len(u.requestedShards) < statusHeightsMax {
@@ -163,11 +168,11 @@ func (e *Engine) serveShard(to *peer) (isSent bool) {
 
 func (e *Engine) serveShardRequest(to *peer, request *shardRequest) (isSent bool) {
 	requested := e.findCoding(request.height, request.root)
-	if requested == nil || !requested.isComplete() || !maySend(to, requested.entry, requested.manifest.BlockBytes) {
+	if requested == nil || !requested.canServe() || !maySend(to, requested.entry, requested.manifest.BlockBytes) {
 		return false
 	}
 	for index := range requested.shards {
-		if request.indexes.has(index) && (requested.shards[index] != nil || e.rebuildShards(requested) == nil) {
+		if request.indexes.has(index) && (requested.shards[index] != nil || (requested.canServe() && e.rebuildShards(requested) == nil)) {
 			request.indexes.remove(index)
 			e.counters.ServedBytes += e.sendShard(to, requested, index)
 			return true
@@ -177,8 +182,14 @@ func (e *Engine) serveShardRequest(to *peer, request *shardRequest) (isSent bool
 }
 
 // rebuildShards stores every shard, so it runs at most once for a coding.
-func (e *Engine) rebuildShards(of *coding) error {
-	set, err := of.manifest.RebuildSet(of.shards)
+func (e *Engine) rebuildShards(of *coding) (err error) {
+	var set *shard.Set
+	if of.isComplete() {
+		set, err = of.manifest.RebuildSet(of.shards)
+	} else {
+		set, err = of.manifest.RecomputeSet(of.entry.encoded)
+		of.hasOtherCompressor = err != nil
+	}
 	if err != nil {
 		return err
 	}

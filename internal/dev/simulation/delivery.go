@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/util/compression"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
 )
@@ -38,6 +39,8 @@ type shardServer struct {
 	// blockBytesMin is the size from which a block has shards. Some runs lower it, since few blocks are large.
 	blockBytesMin int
 	sets          map[ledger.Hash]*shard.Set
+	// regionalSets is indexed by region.
+	regionalSets map[ledger.Hash][]*shard.Set
 }
 
 // encodeShards precedes the streaming of blocks, whose parent had custody's authority owners.
@@ -47,6 +50,28 @@ func (s *simulation) encodeShards(blocks []*ledgersim.Block, owners *ledger.Auth
 			s.result.Counts["sharded_blocks"]++
 			s.shards.sets[block.Hash] = requireValue(shard.EncodeBlock(s.network.ChainID, s.ledger.producer, block.Encoded, owners))
 		}
+	}
+}
+
+// encodeRegionalShards divides three in four blocks among each region's nodes, whatever their size and whether the nodes work.
+func (s *simulation) encodeRegionalShards(blocks []*ledgersim.Block) {
+	s.shards.regionalSets = map[ledger.Hash][]*shard.Set{}
+	for _, block := range blocks {
+		if s.regions == nil || block.Height%4 == 0 {
+			continue
+		}
+		s.result.Counts["regional_blocks"]++
+		owners, payload := make([][]ledger.PublicKey, len(s.regions.Names)), compression.Compress(block.Encoded)
+		for _, n := range s.nodes {
+			owners[s.regions.getRegion(n)] = append(owners[s.regions.getRegion(n)], n.keys[0].PublicKey())
+		}
+		sets := make([]*shard.Set, len(owners))
+		for region, keys := range owners {
+			if len(keys) > 0 {
+				sets[region] = requireValue(shard.EncodeRegionalBlock(s.network.ChainID, s.ledger.producer, block.Encoded, payload, keys))
+			}
+		}
+		s.shards.regionalSets[block.Hash] = sets
 	}
 }
 
@@ -87,6 +112,13 @@ func (p *process) streamBlocks(blocks []*ledgersim.Block) {
 	head := p.ledger.blocks[headHeight]
 	var updates []shard.Update
 	for _, block := range blocks {
+		if sets := p.shards.regionalSets[block.Hash]; sets != nil {
+			set := sets[p.regions.getRegion(p.node)]
+			updates = append(updates, listUpdates(set, set.Manifest.ListOwnedIndexes(p.node.listPublicKeys()...))[1:]...)
+			if p.shards.sets[block.Hash] == nil {
+				continue
+			}
+		}
 		isFinal := block.Height <= ledger.ComputeFinalHeight(headHeight)
 		if set := p.shards.sets[block.Hash]; set == nil || (isFinal && set.Manifest.PayloadBytes < shard.FinalBlockBytesMin) {
 			updates = append(updates, shard.Update{Block: block.Encoded})
@@ -164,7 +196,16 @@ func (p *process) fetchShards(request *delivery.Fetch) {
 		return
 	}
 	p.result.Counts["shard_fetches"]++
-	callLedger(p, func() []shard.Update { return listUpdates(p.shards.sets[request.Block.Hash], request.Indexes) }, func(updates []shard.Update) {
+	listFetchedUpdates := func() []shard.Update {
+		if len(request.Indexes) > 0 {
+			return listUpdates(p.shards.sets[request.Block.Hash], request.Indexes)
+		}
+		if block := p.ledger.blocks[request.Block.Height]; block.Hash == request.Block.Hash {
+			return []shard.Update{{Block: block.Encoded}}
+		}
+		return nil
+	}
+	callLedger(p, listFetchedUpdates, func(updates []shard.Update) {
 		p.scheduleAt(p.transmitUpdates(updates), func() {
 			p.handleInput(func() {
 				for _, update := range updates {

@@ -241,6 +241,7 @@ func (s *simulation) produceBlock() {
 	owners := s.ledger.GetAccount(s.network.Custody).Authority
 	extension := s.ledger.produceBlocks(s.nowMs)
 	s.encodeShards(slices.Concat(extension.Branch, extension.CompetingBranch), owners)
+	s.encodeRegionalShards(extension.Branch)
 	s.checker.recordFaults()
 	s.checker.recordCompetingBranch(extension.CompetingBranch)
 	for _, block := range extension.Branch {

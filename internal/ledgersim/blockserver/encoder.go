@@ -28,6 +28,8 @@ type Encodings struct {
 	getCompressed func() ledgerapi.Frame
 	// GetShards returns nil if the block travels whole.
 	GetShards func() *shard.Set
+	// getRegionalShards returns nil if whole copies reach the signers of the region about as soon.
+	getRegionalShards func() *shard.Set
 	// difference is the result of forkStream.computeDifference in the first stream that needed it.
 	differenceOnce sync.Once
 	difference     []byte
@@ -39,10 +41,13 @@ type Encodings struct {
 // cannot evict a current block. It is safe for concurrent use.
 type Encoder struct {
 	EncodeShards func(*ledgersim.Block) (*shard.Set, error)
-	getProfile   func() ledger.Profile
-	timings      *feed.Timings
-	logger       *slog.Logger
-	recent, old  *lru.Cache[ledger.Hash, *Encodings]
+	// EncodeRegionalShards is set before the first stream, or stays nil on a server without the producer key.
+	EncodeRegionalShards func(block *ledgersim.Block, payload []byte, owners []ledger.PublicKey) (*shard.Set, error)
+	region               regionalStreams
+	getProfile           func() ledger.Profile
+	timings              *feed.Timings
+	logger               *slog.Logger
+	recent, old          *lru.Cache[ledger.Hash, *Encodings]
 }
 
 // NewEncoder returns an Encoder with empty caches.
@@ -53,6 +58,13 @@ func NewEncoder(
 	encoder.recent, _ = lru.New[ledger.Hash, *Encodings](recentEncodingCount) // It fails only for a size below 1.
 	encoder.old, _ = lru.New[ledger.Hash, *Encodings](oldEncodingCount)
 	return encoder
+}
+
+// PrepareBlock computes the shards of a block that is being committed, so that they can leave with the commit.
+func (e *Encoder) PrepareBlock(block *ledgersim.Block) {
+	encodings := e.GetEncodings(block, false)
+	encodings.getRegionalShards()
+	encodings.GetShards()
 }
 
 // GetEncodings returns the cached wire forms of block. isOld selects the cache of final blocks.
@@ -78,6 +90,7 @@ func (e *Encoder) GetEncodings(block *ledgersim.Block, isOld bool) *Encodings {
 			return set
 		}),
 	}
+	created.getRegionalShards = sync.OnceValue(func() *shard.Set { return e.encodeRegionalShards(block, created) })
 	if cached, found, _ := cache.PeekOrAdd(block.Hash, created); found {
 		return cached
 	}

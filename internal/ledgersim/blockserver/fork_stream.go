@@ -79,10 +79,13 @@ func (s *forkStream) encodeWholeDifference(block *ledgersim.Block) ledgerapi.Fra
 	var hashes [ledger.FinalityDepth]ledger.Hash
 	var bases [][]byte
 	for _, orphan := range s.orphans {
-		if s.carriesWhole(orphan) {
+		if s.carriesWhole(orphan) && !s.regional.hasSentShards(orphan) {
 			hashes[len(bases)] = orphan.Hash
 			bases = append(bases, orphan.Encoded)
 		}
+	}
+	if len(bases) == 0 {
+		return ledgerapi.Frame{}
 	}
 	getFrame, _ := s.encoder.GetEncodings(block, false).wholeDifferences.LoadOrStore(hashes,
 		sync.OnceValue(func() ledgerapi.Frame { return ledgerapi.EncodeDifferenceFrame(block.Encoded, bases...) }))

@@ -113,6 +113,10 @@ func (r Routes) ServeStream(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodHead {
 		return
 	}
+	if query.format == ledgerapi.FormatShards && request.URL.Query().Has(ledgerapi.RegionalShardsParameter) {
+		response.regional = r.encoder.addRegionalStream(request)
+		defer r.encoder.region.removeStream(response.regional)
+	}
 	// A stream has no normal end, so the subscriber treats any end as an error and reconnects.
 	var writeErr error
 	writeUpdate := response.writeUpdate
@@ -151,6 +155,8 @@ type blockResponse struct {
 	loader    *blockLoader
 	client    httpapi.ClientIdentity
 	query     blockQuery
+	// regional is nil unless the response is a stream that may carry regional shards.
+	regional *regionalStream
 }
 
 func (r Routes) newResponse(writer http.ResponseWriter, request *http.Request, query blockQuery) blockResponse {
@@ -192,6 +198,9 @@ func (r blockResponse) writeUpdate(update ledger.BlockUpdate) error {
 		// The peers no longer forward its shards, and asking for them would cost more time than it saves.
 		r.query.format = ledgerapi.FormatCompressed
 	}
+	if isComplete, err := r.writeRegionalShards(block, update.HeadHeight); err != nil || isComplete {
+		return err
+	}
 	if err := r.writeFrames(block, update.HeadHeight); err != nil || r.query.format != ledgerapi.FormatShards {
 		return err
 	}
@@ -225,9 +234,13 @@ func (r blockResponse) encodeFrames(block *ledgersim.Block, headHeight uint64) (
 		frame.HeadHeight = headHeight
 		return frame.Encode
 	}
+	return r.encodeShardFrames(r.query.listShardUpdates(encodings.GetShards(), r.client.ClaimedKeys), headHeight)
+}
+
+func (r blockResponse) encodeShardFrames(updates []shard.Update, headHeight uint64) (write func(io.Writer) error) {
 	return func(output io.Writer) error {
 		frame := ledgerapi.Frame{Kind: ledgerapi.FrameShard, HeadHeight: headHeight}
-		for _, update := range r.query.listShardUpdates(encodings.GetShards(), r.client.ClaimedKeys) {
+		for _, update := range updates {
 			frame.Payload = update.AppendTo(frame.Payload[:0])
 			// The owner forwards each shard while it receives the next.
 			if err := cmp.Or(frame.Encode(output), http.NewResponseController(r.writer).Flush()); err != nil {

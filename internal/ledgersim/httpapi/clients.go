@@ -87,6 +87,12 @@ func GetClient(request *http.Request) ClientIdentity {
 	return request.Context().Value(clientIdentityKey{}).(ClientIdentity)
 }
 
+// FindDirectSigner returns the key that the sender of request has proved, unless a proxy names itself between them.
+func FindDirectSigner(request *http.Request) (_ ledger.PublicKey, found bool) {
+	client := GetClient(request)
+	return client.signerKey, client.Class == egress.ClassSigner && request.Header.Get("X-Forwarded-For") == ""
+}
+
 // SelectRequestClass returns the class of a request that asks for no block, and of its response.
 func SelectRequestClass(request *http.Request) egress.Class {
 	if request.URL.Path == SubmissionPath && request.ContentLength != 0 { // The ingress.Queue bounds their rate.

@@ -145,7 +145,7 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		defer encoding.Wait()
 		// The shards are then ready to leave with the commit. The owners of a fork's blocks are not stored yet.
 		if len(update.Branch) == 1 {
-			encoding.Go(func() { b.replica.encoder.GetEncodings(update.Branch[0], false).GetShards() })
+			encoding.Go(func() { b.replica.encoder.PrepareBlock(update.Branch[0]) })
 		}
 		return b.replica.commitUpdate(leadership, update)
 	}

@@ -62,6 +62,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 		return opened.group.GetAgreedTime().Add(-time.Duration(opened.clockCheck.leadNs.Load()))
 	})
 	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, func() ledger.Profile { return opened.genesis.Profile }, opened.timings, config.Logger)
+	opened.encoder.EncodeRegionalShards = opened.signers.encodeRegionalShards
 	err = cmp.Or(opened.checkDisk(), data.SyncFile(datadir.ProducerKeyFileName), opened.loadNextKey(),
 		opened.openOrReplace(datadir.ManifestFileName, checkManifest))
 	if err == nil {

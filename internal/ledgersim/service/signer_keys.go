@@ -71,9 +71,22 @@ func (k *signerKeys) encodeShards(block *ledgersim.Block) (*shard.Set, error) {
 	for _, seat := range custody.Authority.Keys { // A substitute must not change the owners.
 		owners.Keys = append(owners.Keys, ledger.WeightedKey{Key: seat.Key, Weight: 1})
 	}
-	key := k.replica.keys.findKey(block.Handovers.GetKey(k.replica.genesis.ProducerKey))
+	key := k.findProducerKey(block)
 	if key == nil {
 		return nil, nil // A block of a retired key travels whole.
 	}
 	return shard.EncodeBlock(k.replica.genesis.ChainID, key, block.Encoded, owners)
+}
+
+// encodeRegionalShards returns nil if the key that signed block is retired.
+func (k *signerKeys) encodeRegionalShards(block *ledgersim.Block, payload []byte, owners []ledger.PublicKey) (*shard.Set, error) {
+	key := k.findProducerKey(block)
+	if key == nil {
+		return nil, nil
+	}
+	return shard.EncodeRegionalBlock(k.replica.genesis.ChainID, key, block.Encoded, payload, owners)
+}
+
+func (k *signerKeys) findProducerKey(block *ledgersim.Block) *ledger.PrivateKey {
+	return k.replica.keys.findKey(block.Handovers.GetKey(k.replica.genesis.ProducerKey))
 }

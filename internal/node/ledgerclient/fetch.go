@@ -83,7 +83,7 @@ func (f *Follower) fetchFromEndpoint(ctx context.Context, index int, request *de
 	defer timer.Stop()
 	updateCount := 0
 	return f.client.endpoints[index].FetchShards(ctx, request.Request, f.config.Keys, func(update shard.Update) (err error) {
-		if updateCount++; updateCount > len(request.Indexes) {
+		if updateCount++; updateCount > max(1, len(request.Indexes)) {
 			return fmt.Errorf("response has more than the %d requested shards", len(request.Indexes))
 		}
 		if len(f.client.endpoints) == 1 {

@@ -27,10 +27,13 @@ const (
 // ResumptionProtocolVersion adds KindResumption and KindDistance. A node of the previous version closes a connection that carries them.
 const ResumptionProtocolVersion = 5
 
+// RegionalShardProtocolVersion adds regional shards to KindDelivery, in the same way.
+const RegionalShardProtocolVersion = 6
+
 const (
-	// messageProtocolVersionMin is the newest version of the previous release. The handshake with an older peer fails.
+	// messageProtocolVersionMin is the newest version of release 5461ec3. The handshake with an older peer fails.
 	messageProtocolVersionMin = 4
-	messageProtocolVersionMax = ResumptionProtocolVersion
+	messageProtocolVersionMax = RegionalShardProtocolVersion
 	streamProtocolVersion     = 1
 )
 
