@@ -130,6 +130,18 @@ func (s *Scheduler) RecordPing() (recordPong func(roundTrip, roundTripMin time.D
 	}
 }
 
+// IsIdle reports whether no write waits for the window or has just waited for the pacer.
+func (s *Scheduler) IsIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for class := range ClassHistory {
+		if s.queues[class].Len() > 0 {
+			return false
+		}
+	}
+	return s.pacer == nil || !s.pacer.isLimiting()
+}
+
 // SuspendBelow stops the writes of the classes below class, until resume is called or suspensionTimeout passes.
 // It does nothing for ClassSigner while the sharedQuota is used up.
 func (s *Scheduler) SuspendBelow(class Class) (resume func()) {

@@ -29,7 +29,7 @@ type echoRecord struct {
 	mutex sync.Mutex
 	// Bit i of timelyMask is set if the probe with index newestIndex-i had a timely echo.
 	newestIndex, timelyMask uint64
-	roundTripMin            time.Duration
+	roundTripMin            recentMinimum
 	arrivalTime             time.Time
 }
 
@@ -39,11 +39,9 @@ func (e *echoRecord) recordEcho(probeIndex uint64, roundTrip time.Duration) {
 	if probeIndex <= e.newestIndex {
 		return
 	}
-	if e.newestIndex == 0 || roundTrip < e.roundTripMin {
-		e.roundTripMin = roundTrip
-	}
 	e.timelyMask <<= probeIndex - e.newestIndex
-	if roundTrip < e.roundTripMin+pongDelayMax {
+	// The replica's own traffic never causes pongDelayMax, so every sample counts as idle.
+	if roundTrip < e.roundTripMin.addSample(roundTrip, true, time.Now())+pongDelayMax {
 		e.timelyMask |= 1
 	}
 	e.newestIndex, e.arrivalTime = probeIndex, time.Now()

@@ -29,6 +29,8 @@ type emulatedNetwork struct {
 	t        *testing.T
 	replicas []*emulatedReplica
 	delay    time.Duration
+	// addedDelay is a time.Duration by which every route has become longer.
+	addedDelay atomic.Int64
 	// A connection that carries a segment of over 1,000 bytes while dropsLargeSegments is set delivers nothing more.
 	dropsLargeSegments atomic.Bool
 	// While isTCPOnly is set, every datagram is lost. As in TCP, the first segment after a pause needs no acknowledgement.
@@ -107,7 +109,7 @@ func (n *emulatedNetwork) copyWithDelay(source, destination net.Conn, senderInde
 		if isDropped = isDropped || (len(next.data) > 1000 && n.dropsLargeSegments.Load()); isDropped {
 			continue
 		}
-		if delay := time.Until(next.sendTime.Add(n.delay)); delay > 0 { // Timers that are due at once crash the race detector under synctest.
+		if delay := time.Until(next.sendTime.Add(n.delay + time.Duration(n.addedDelay.Load()))); delay > 0 { // Timers that are due at once crash the race detector under synctest.
 			wait.Sleep(ctx, delay)
 		}
 		needsAcknowledgement := !n.isTCPOnly.Load() || time.Since(previousTime) < electionTimeout

@@ -51,7 +51,7 @@ type link struct {
 	isDiskLow atomic.Bool
 	// allLinks is Group.links.
 	allLinks []*link
-	// roundTripMin is the shortest time.Duration of a ping on the current connection.
+	// roundTripMin is the time.Duration of a recentMinimum of the pings on the current connection.
 	roundTripMin atomic.Int64
 	// roundTripPeak is the longest time.Duration of a ping in the last peakPeriod or two.
 	roundTripPeak atomic.Int64
@@ -165,15 +165,16 @@ func (l *link) dialConnection(ctx context.Context, subprotocols ...string) (*web
 func (l *link) sendPings(ctx context.Context, connection *websocket.Conn, tasks *errgroup.Group) {
 	var mutex sync.Mutex
 	var peak recentPeak
+	var minimum recentMinimum
 	l.roundTripMin.Store(int64(pingTimeout))
 	sendPing := func() error {
-		recordPong, startTime := l.scheduler.RecordPing(), time.Now()
+		recordPong, isIdle, startTime := l.scheduler.RecordPing(), l.scheduler.IsIdle(), time.Now()
 		err := l.pingConnection(ctx, connection, pingTimeout)
 		if err == nil {
 			roundTrip := time.Since(startTime)
 			mutex.Lock()
 			defer mutex.Unlock()
-			roundTripMin := min(time.Duration(l.roundTripMin.Load()), roundTrip)
+			roundTripMin := minimum.addSample(roundTrip, isIdle, time.Now())
 			l.roundTripMin.Store(int64(roundTripMin))
 			l.roundTripPeak.Store(int64(peak.addSample(roundTrip, time.Now())))
 			recordPong(roundTrip, roundTripMin)
