@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/util/compression"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
@@ -159,6 +160,44 @@ func BenchmarkFullBlock(b *testing.B) {
 	b.Run("rebuild", func(b *testing.B) {
 		for b.Loop() {
 			require.Value(set.Manifest.RebuildSet(shards))
+		}
+	})
+}
+
+// BenchmarkRegionalBlock times a block like those of the fast profile's peak: 600 kB, and 270 kB after compression.
+func BenchmarkRegionalBlock(b *testing.B) {
+	encoded, _ := encodeRandomBlock(b, 600_000, 1)
+	for index := 1_000; index < len(encoded); index++ {
+		if index%40 >= 17 {
+			encoded[index] = 0
+		}
+	}
+	payload, owners := compression.Compress(encoded), make([]ledger.PublicKey, 25)
+	set := require.Value(shard.EncodeRegionalBlock(chainID, producer, encoded, payload, owners))
+	b.Run("compress", func(b *testing.B) {
+		for b.Loop() {
+			compression.Compress(encoded)
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(shard.EncodeRegionalBlock(chainID, producer, encoded, payload, owners))
+		}
+	})
+	b.Run("verify_and_assemble", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(set.Manifest.Verify(chainID, producer.PublicKey()))
+			var shards []*shard.Shard
+			for index := 0; index < set.Manifest.ShardCount; index += 2 {
+				shards = append(shards, set.GetUpdate(index).Shard)
+				require.NoError(b, set.Manifest.VerifyShard(shards[len(shards)-1]))
+			}
+			require.Value(set.Manifest.AssembleBlock(shards))
+		}
+	})
+	b.Run("decompress_whole", func(b *testing.B) {
+		for b.Loop() {
+			require.Value(compression.Decompress(payload, len(encoded)))
 		}
 	})
 }

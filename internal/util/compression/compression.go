@@ -2,6 +2,7 @@ package compression
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -9,11 +10,18 @@ import (
 // The constructors fail only for an invalid option.
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
 
+// encoders saves each block the allocation of 9 MB, between its commit and its first byte.
+var encoders = sync.Pool{New: func() any {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true))
+	return encoder
+}}
+
 // Compress returns content as one single-segment Zstandard frame, which always declares its size. Each call has
 // its own encoder, so that none waits for another.
 func Compress(content []byte) []byte {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true))
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
 	return encoder.EncodeAll(content, make([]byte, 0, len(content)))
 }
 
