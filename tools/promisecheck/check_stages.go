@@ -64,7 +64,7 @@ func (c *checker) findSettlementHeight(id ledger.Hash) uint64 {
 }
 
 // canLoseMempool reports whether a fork or the loss of a replica came between the block of report and the first
-// block after its probe, or a rotation had invalidated the transaction by then.
+// block after its probe.
 func (c *checker) canLoseMempool(report *stageReport) bool {
 	nextHeight := report.Height + 1
 	for _, block := range c.publications {
@@ -72,25 +72,7 @@ func (c *checker) canLoseMempool(report *stageReport) bool {
 			nextHeight = max(nextHeight, block.Height+1)
 		}
 	}
-	return c.hasRotationSinceAdmission(report, nextHeight) || slices.ContainsFunc(c.publications, func(block *publication) bool {
+	return slices.ContainsFunc(c.publications, func(block *publication) bool {
 		return report.Height <= block.Height && block.Height <= nextHeight && (block.IsDisconnect || c.isForked(block.Height))
 	})
-}
-
-// hasRotationSinceAdmission reports whether the sender replaced its key after the block of the transaction's first stage
-// mempool, and at most at lastHeight. The ledger then drops the transaction, which a node learns only when it resubmits.
-func (c *checker) hasRotationSinceAdmission(report *stageReport, lastHeight uint64) bool {
-	admissionHeight := report.Height
-	for _, other := range c.stageReports {
-		if other.ID == report.ID && other.Stage == api.StageMempool {
-			admissionHeight = min(admissionHeight, other.Height)
-		}
-	}
-	for _, final := range c.transactions {
-		if final.Sender == report.Sender && admissionHeight < final.height && final.height <= lastHeight &&
-			slices.ContainsFunc(final.Operations, func(operation ledger.Operation) bool { return operation.Authority != nil }) {
-			return true
-		}
-	}
-	return false
 }
