@@ -6,6 +6,8 @@
 
 **Cause:** A batch that is sealed for a later block while custody fills the blocks leaves 100 slots, because a later demand could not change it. The scenario's check and the manual lacked that rule.
 
-**Fix:** The check was wrong, so `computeReserveMax` now allows the maximum after a full block that left sealed batches waiting. The manual states the rule.
+**Fix:** The check was wrong, and the product is unchanged. The check now allows the maximum only in a block whose last payout was sealed in a full block before its parent, behind waiting batches. The manual states the rule.
 
-**Tests:** The tester's script passes.
+**A failed attempt:** The first replacement allowed the maximum in all four blocks after any such full block, whichever block had sealed their batches. That was looser than the rule.
+
+**Tests:** `TestBatchForALaterBlockMayReserveTheMaximum`. The tester's script passes.

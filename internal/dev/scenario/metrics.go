@@ -198,10 +198,13 @@ func (w window) countResumeBlocks() (int, bool) {
 	return 0, false
 }
 
+// reservedSlotsMax is the most transfer slots that a block may leave for deposits.
+const reservedSlotsMax = 100
+
 // computeReserveMax returns the most slots that the block after earlier may leave for deposits. Any of the last
 // four blocks can have sealed its batches.
 func computeReserveMax(earlier []finalBlock) (slotCount int) {
-	const busyBlocks, slotsMin, slotsMax = 4, 5, 100
+	const busyBlocks, slotsMin, slotsMax = 4, 5, reservedSlotsMax
 	if len(earlier) < busyBlocks {
 		return 0
 	}
@@ -217,12 +220,6 @@ func computeReserveMax(earlier []finalBlock) (slotCount int) {
 			slotCount = max(slotCount, min(slotsMax, slotsMin+otherCount))
 		}
 	}
-	// A full block that left sealed batches waiting has sealed for a later block, whose demand it could not know.
-	if slices.ContainsFunc(earlier[len(earlier)-busyBlocks:], func(block finalBlock) bool {
-		return block.rulesVersion > 3 && block.TransferCount == ledger.TransfersPerBlockMax && block.WaitingCount > 0
-	}) {
-		return slotsMax
-	}
 	if !slices.ContainsFunc(earlier[len(earlier)-busyBlocks:], func(block finalBlock) bool {
 		return block.PayoutCount == ledger.TransfersPerBlockMax-slotsMax
 	}) {
@@ -236,7 +233,11 @@ func computeReserveMax(earlier []finalBlock) (slotCount int) {
 func (w window) countUnfilledBlocks() (count int, isDefined bool) {
 	first := slices.IndexFunc(w.blocks, finalBlock.hasPayouts)
 	for offset, block := range w.blocks[first+1:] {
-		payoutCountMin := ledger.TransfersPerBlockMax - computeReserveMax(w.blocks[:first+1+offset])
+		reserveMax := computeReserveMax(w.blocks[:first+1+offset])
+		if reserveMax > 0 && w.wasSealedAheadInFullBlock(block) {
+			reserveMax = reservedSlotsMax
+		}
+		payoutCountMin := ledger.TransfersPerBlockMax - reserveMax
 		if block.TransferCount < ledger.TransfersPerBlockMax && block.PayoutCount < payoutCountMin &&
 			slices.ContainsFunc(w.payouts, func(payout audit.PayoutRecord) bool {
 				isUnpaid := payout.PaidHeight == 0 || payout.PaidHeight > block.Height
@@ -246,6 +247,20 @@ func (w window) countUnfilledBlocks() (count int, isDefined bool) {
 		}
 	}
 	return count, first >= 0
+}
+
+// wasSealedAheadInFullBlock reports whether the last payout of block was sealed in a full block before its parent, behind others
+// that waited. That batch could not know the demand for deposits, and leaves reservedSlotsMax.
+func (w window) wasSealedAheadInFullBlock(block finalBlock) bool {
+	var sealedHeight uint64
+	for _, payout := range w.payouts {
+		if payout.PaidHeight == block.Height {
+			sealedHeight = max(sealedHeight, payout.SealedHeight)
+		}
+	}
+	return sealedHeight+1 < block.Height && slices.ContainsFunc(w.blocks, func(anchor finalBlock) bool {
+		return anchor.Height == sealedHeight && anchor.rulesVersion > 3 && anchor.TransferCount == ledger.TransfersPerBlockMax && anchor.WaitingCount > 0
+	})
 }
 
 func (b finalBlock) hasPayouts() bool { return b.PayoutCount > 0 }

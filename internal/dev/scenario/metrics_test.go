@@ -81,16 +81,19 @@ func TestOnlyVersion3MayReserveTwiceTheDeposits(t *testing.T) {
 	}
 }
 
-// SIGNER-3: only a full block that leaves sealed batches waiting excuses a second reserve of 100 slots within four blocks.
+// SIGNER-3: only a batch that a full block sealed behind waiting ones may leave a second reserve of 100 slots within four blocks.
 func TestBatchForALaterBlockMayReserveTheMaximum(t *testing.T) {
-	for waitingCount, expected := range map[int]int{0: 5, 400: 100} {
-		var blocks []finalBlock
-		for _, record := range []audit.BlockRecord{{PayoutCount: 500}, {PayoutCount: 500}, {PayoutCount: 500, WaitingCount: waitingCount}, {PayoutCount: 400}} {
-			record.TransferCount = record.PayoutCount
-			blocks = append(blocks, finalBlock{record, blockRecord{rulesVersion: protocol.SupportedRulesVersion}})
+	for sealedHeight, expectedCount := range map[uint64]int{3: 1, 4: 0, 5: 1, 6: 1} {
+		w := window{promptLatencyBlocks: 1, payouts: []audit.PayoutRecord{{CauseHeight: 5}, {SealedHeight: sealedHeight, PaidHeight: 7}}}
+		for index, record := range []audit.BlockRecord{
+			{PayoutCount: 500}, {PayoutCount: 500}, {PayoutCount: 500}, {PayoutCount: 500, WaitingCount: 400},
+			{PayoutCount: 400, WaitingCount: 400}, {PayoutCount: 500, WaitingCount: 400}, {PayoutCount: 400},
+		} {
+			record.Height, record.TransferCount = uint64(index+1), record.PayoutCount
+			w.blocks = append(w.blocks, finalBlock{record, blockRecord{rulesVersion: protocol.SupportedRulesVersion}})
 		}
-		if slotCount := computeReserveMax(blocks); slotCount != expected {
-			t.Errorf("with %d waiting payouts the reserve is at most %d, expected %d", waitingCount, slotCount, expected)
+		if count, _ := w.countUnfilledBlocks(); count != expectedCount {
+			t.Errorf("a batch that block %d sealed gives %d unfilled blocks, expected %d", sealedHeight, count, expectedCount)
 		}
 	}
 }
