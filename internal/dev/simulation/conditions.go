@@ -11,9 +11,18 @@ import (
 const (
 	// conditionAttacker is the attacker whose operations have conditions. Its key never rotates, which would remove its switch.
 	conditionAttacker = 3
-	// One in successorPeriod seeds has a genesis that requires the exchange id, unless its rules version lacks conditions.
+	// One in successorPeriod extended seeds has a genesis that requires the exchange id, unless its rules version lacks conditions.
 	successorPeriod = 3
+	// extendedSeedMin is the first seed whose traffic also has the operations of rules version 6. They would change what a lower seed draws.
+	extendedSeedMin = 1_000_000
 )
+
+var extendedAttacks = []fault{
+	{"conditions", 5, (*simulation).sendConditions},
+	{"market_buys", 3, (*simulation).sendMarketBuys},
+}
+
+func (s *simulation) isExtendedSeed() bool { return s.result.Seed >= extendedSeedMin }
 
 // sendConditions sends orders, replacements, ladders and swaps with conditions for some blocks, partly with a wrong clock, the id
 // of another exchange, or without the switch that they need. Forks and a stopped ledger make others late.

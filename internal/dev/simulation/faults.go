@@ -139,6 +139,9 @@ func (s *simulation) drawFaultMix() func() {
 	if s.coalition.percentMax <= safeUnsuspendedPercent {
 		mix = append(mix, wrongHashFaults...)
 	}
+	if !s.options.LosesKeys && s.isExtendedSeed() {
+		mix = append(mix, extendedAttacks...)
+	}
 	for index := range mix {
 		mix[index].percent *= s.random.IntN(3)
 	}

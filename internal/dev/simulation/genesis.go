@@ -51,7 +51,7 @@ func (s *simulation) drawGenesis(rulesVersion uint64) workload.Genesis {
 	if protocol.GetRules(rulesVersion).ParameterCount > protocol.CustodyCapBasisPoints && nodeCount%4 == 0 {
 		genesis.Parameters[protocol.CustodyCapBasisPoints.String()] = 3 * protocol.BasisPointsPerUnit
 	}
-	if protocol.GetRules(rulesVersion).HasConditions && s.result.Seed%successorPeriod == 0 {
+	if protocol.GetRules(rulesVersion).HasConditions && s.isExtendedSeed() && s.result.Seed%successorPeriod == 0 {
 		genesis.Parameters[protocol.ExchangeIDRequired.String()] = 1
 	}
 	return genesis

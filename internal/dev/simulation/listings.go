@@ -26,7 +26,7 @@ const (
 func (s *simulation) voteListing(*node) {
 	vote := protocol.ListingVote{Symbol: fmt.Sprint("GEM", s.random.IntN(3)), ActivationHeight: s.drawListingHeight()}
 	// A vote that replaces the scheduled listing of a new token repeats its terms.
-	if token, exists := vote.LocateToken(s.getRegistry().PassedCatalog()); !exists || s.isTokenScheduled(token) {
+	if token, exists := vote.LocateToken(s.getRegistry().PassedCatalog()); !exists || s.isExtendedSeed() && s.isTokenScheduled(token) {
 		issuer := s.network.TraderKey(traderCount + issuerAttacker).Address()
 		vote.Token = protocol.TokenTerms{Decimals: workload.Decimals, Issuer: issuer, SupplyMax: listedSupply, InitialSupply: listedSupply / 2}
 	}

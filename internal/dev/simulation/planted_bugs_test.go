@@ -20,14 +20,25 @@ import (
 // edit replaces text that occurs exactly once in a file of the module.
 type edit struct{ path, original, replacement string }
 
-// plantedBugs exist only in a compiler overlay, so the production code has no switch for them. The
-// build tag keeps this test, which compiles once for each bug, out of a plain go test.
-var plantedBugs = []struct {
+type plantedBug struct {
 	name string
 	// expected matches a violation that the bug must cause.
 	expected string
 	edits    []edit
-}{
+}
+
+// extendedPlantedBugs show only in the traffic of the seeds from extendedSeedMin on.
+var extendedPlantedBugs = []plantedBug{
+	{"exchange_id_is_optional", `exchange id`, []edit{
+		{"internal/core/exchange/conditions.go", "x.parameters[protocol.ExchangeIDRequired] == 0", "true"},
+	}},
+	{"orders_need_no_switch", `switch that it needs`, []edit{{"internal/core/exchange/conditions.go", "x.conditions.NeedsSwitch &&", "false &&"}}},
+	{"late_replacement_keeps_its_order", `late replacement`, []edit{{"internal/core/exchange/order_replacement.go", "x.closeOrder(slot, reason)", ""}}},
+}
+
+// plantedBugs exist only in a compiler overlay, so the production code has no switch for them. The
+// build tag keeps this test, which compiles once for each bug, out of a plain go test.
+var plantedBugs = []plantedBug{
 	{"no_anchor_check", `P4: height`, []edit{
 		{"internal/ledgersim/admission.go", "!l.hasBlock(offered.Anchor)", "false"},
 	}},
@@ -103,11 +114,6 @@ var plantedBugs = []struct {
 	{"checkpoint_from_any_sender", `P[45]: node|suspects theft`, []edit{
 		{"proof/certificate.go", "transaction.Sender == v.network.CustodyAddress &&", ""},
 	}},
-	{"exchange_id_is_optional", `exchange id`, []edit{
-		{"internal/core/exchange/conditions.go", "x.parameters[protocol.ExchangeIDRequired] == 0", "true"},
-	}},
-	{"orders_need_no_switch", `switch that it needs`, []edit{{"internal/core/exchange/conditions.go", "x.conditions.NeedsSwitch &&", "false &&"}}},
-	{"late_replacement_keeps_its_order", `late replacement`, []edit{{"internal/core/exchange/order_replacement.go", "x.closeOrder(slot, reason)", ""}}},
 	{"feed_follows_fills", violationMovedPrice, []edit{
 		{"internal/controller/pricefeed/feed.go", "\tf.height, f.blockHash = block.Height,",
 			"for _, trade := range block.Trades { added.spreads[trade.Market] = priceRange{trade.Price, trade.Price} }\n" +
@@ -120,6 +126,7 @@ const seedsMax = 200
 
 var (
 	expectedViolation = flag.String("violation", "", "the pattern that TestSearch must find")
+	firstSearchSeed   = flag.Uint64("first-seed", 1, "the first seed of TestSearch")
 	searchOptions     = flag.String("options", "{}", "the Options of TestSearch, in JSON")
 )
 
@@ -140,7 +147,7 @@ func searchSeeds(t *testing.T, options Options, expected string) {
 	pattern := regexp.MustCompile(expected)
 	var failures []Result
 	for seedCount, batchSize := uint64(0), uint64(1); seedCount < seedsMax; seedCount, batchSize = seedCount+batchSize, 1+(seedCount+batchSize)/3 {
-		summary, err := RunSeeds(ctx, 1+seedCount, min(batchSize, seedsMax-seedCount), options, func(result Result) {
+		summary, err := RunSeeds(ctx, *firstSearchSeed+seedCount, min(batchSize, seedsMax-seedCount), options, func(result Result) {
 			if index := slices.IndexFunc(result.Violations, pattern.MatchString); index >= 0 && ctx.Err() == nil {
 				t.Logf("seed %d: %.200s", result.Seed, result.Violations[index])
 				cancel()
@@ -156,11 +163,13 @@ func searchSeeds(t *testing.T, options Options, expected string) {
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			runSearch(t, compileSearch(t, bug.edits), Options{}, bug.expected)
-		})
+	for firstSeed, bugs := range map[uint64][]plantedBug{1: plantedBugs, extendedSeedMin: extendedPlantedBugs} {
+		for _, bug := range bugs {
+			t.Run(bug.name, func(t *testing.T) {
+				t.Parallel()
+				runSearch(t, compileSearch(t, bug.edits), firstSeed, Options{}, bug.expected)
+			})
+		}
 	}
 }
 
@@ -179,7 +188,7 @@ func TestPlantedOldRulesShowTheirBugs(t *testing.T) {
 		for _, kind := range kinds {
 			t.Run(fmt.Sprintf("version_%d_%s", options.RulesVersion, kind), func(t *testing.T) {
 				t.Parallel()
-				runSearch(t, executable, options, kind)
+				runSearch(t, executable, 1, options, kind)
 			})
 		}
 	}
@@ -197,9 +206,9 @@ func compileSearch(t *testing.T, edits []edit) string {
 }
 
 // runSearch runs TestSearch in executable.
-func runSearch(t *testing.T, executable string, options Options, expected string) {
+func runSearch(t *testing.T, executable string, firstSeed uint64, options Options, expected string) {
 	output, err := exec.CommandContext(t.Context(), executable, "-test.v", "-test.timeout", "30m", "-test.run", "^TestSearch$",
-		"-violation", expected, "-options", string(require.Value(json.Marshal(options)))).CombinedOutput()
+		"-first-seed", fmt.Sprint(firstSeed), "-violation", expected, "-options", string(require.Value(json.Marshal(options)))).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}

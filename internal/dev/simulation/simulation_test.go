@@ -16,14 +16,23 @@ var seedCount = flag.Uint64("seeds", 2, "the number of seeds in each round of Te
 
 // Each seed disables some faults, so the test adds rounds until every situation has occurred.
 func TestSeedsKeepEveryPromise(t *testing.T) {
-	const roundsMax = 20
-	missing := []string{
+	runUntilExercised(t, 1, []string{
 		"payouts", "rotations", "fault_fork_drop", "outage_blocks", "relayed_reports", "issuances",
 		"batches_required_in_next_block", "batches_required_after_outage", "batches_required_by_posts",
+	})
+}
+
+func TestExtendedSeedsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	runUntilExercised(t, extendedSeedMin, []string{
 		"late_replacements", "orders_placed_under_a_switch", "rejected_switch_not_set", "rejected_without_exchange_id", "market_buys_that_exhaust_a_balance",
-	}
+	})
+}
+
+func runUntilExercised(t *testing.T, firstSeed uint64, missing []string) {
+	const roundsMax = 20
 	for round := uint64(0); round < roundsMax && len(missing) > 0; round++ {
-		summary := requireValue(RunSeeds(t.Context(), 1+round*(*seedCount), *seedCount, Options{NodeCount: 6}, func(Result) {}))
+		summary := requireValue(RunSeeds(t.Context(), firstSeed+round*(*seedCount), *seedCount, Options{NodeCount: 6}, func(Result) {}))
 		for _, failure := range summary.Failures {
 			t.Errorf("seed %d: %s", failure.Seed, strings.Join(failure.Violations, "\n"))
 		}

@@ -37,7 +37,10 @@ func (s *simulation) sendStopsAndSwaps(*node) {
 				s.traffic.sendFundedBid(ladderAttacker, bid)
 				s.traffic.sendAsAttacker(ladderAttacker, ask)
 				s.traffic.sendFundedBid(stopAttacker, drawStop(market))
-				replacement := protocol.ReplaceOrder{ID: s.random.Uint64N(16), Order: drawStop(market), Keeps: drawElement(s, 0, protocol.KeepMarketAndSide)}
+				replacement := protocol.ReplaceOrder{ID: s.random.Uint64N(16), Order: drawStop(market)}
+				if s.isExtendedSeed() {
+					replacement.Keeps = drawElement(s, 0, protocol.KeepMarketAndSide)
+				}
 				s.traffic.sendAsAttacker(stopAttacker, replacement)
 			}
 			swap := drawElement(s, protocol.Swap{Asset: coin, Markets: markets}, protocol.Swap{Asset: usd, Markets: []protocol.MarketID{markets[1], markets[0]}})

@@ -25,8 +25,6 @@ var traderAttacks = []fault{
 	{"deadlines", 5, (*simulation).sendDeadlines},
 	{"trader_key_rotation", 2, (*simulation).rotateTraderKey},
 	{"stops_and_swaps", 5, (*simulation).sendStopsAndSwaps},
-	{"conditions", 5, (*simulation).sendConditions},
-	{"market_buys", 3, (*simulation).sendMarketBuys},
 	{"listings", 4, (*simulation).voteListing},
 	{"ledger_clock_jump", 1, (*simulation).jumpLedgerClock},
 }
