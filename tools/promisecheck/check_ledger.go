@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"reflect"
 	"slices"
 
@@ -117,22 +116,6 @@ func (c *checker) checkRequests(r *result) {
 		r.require(!isTrader[final.Sender] || isConfirmed[id] || isNoOp,
 			"transaction %s executed in block %d, but the client did not confirm it", id, final.height)
 	}
-}
-
-// removeConditions returns the operations of final without the conditions that the client has attached to sent. These must name no other exchange.
-func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransaction, sent *request) []ledger.Operation {
-	operations := slices.Clone(final.Operations)
-	for index := range operations {
-		operation, conditions, err := protocol.DecodeWithConditions(operations[index].Data)
-		if err != nil || conditions.IsZero() || index < len(sent.Operations) && bytes.Equal(operations[index].Data, sent.Operations[index].Data) {
-			continue
-		}
-		r.evidence["operations_with_conditions"]++
-		r.require(conditions.ExchangeID.IsZero() || conditions.ExchangeID == protocol.ComputeExchangeID(c.Genesis.Custody.Address),
-			"operation %d of transaction %s names the exchange %x", index, id, conditions.ExchangeID)
-		operations[index].Data = protocol.EncodeOperation(operation)
-	}
-	return operations
 }
 
 // hasOutcomes reports whether r is final with one outcome for each operation. A rotation of the sender's key, which is last, has none.

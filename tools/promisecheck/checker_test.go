@@ -105,19 +105,29 @@ func TestRecordOfCorrectNetworkPasses(t *testing.T) {
 }
 
 func TestRequestMatchesItsTransactionWithTheClientsConditions(t *testing.T) {
-	for exchangeID, expectedViolation := range map[protocol.ExchangeID]string{{}: "", {1}: "names the exchange"} {
+	const startUnixMs = 1_000_000
+	for conditions, expectedViolation := range map[protocol.Conditions]string{
+		{PlacementDeadline: protocol.NewPlacementDeadline(startUnixMs+5, 0)}:    "",
+		{PlacementDeadline: protocol.NewPlacementDeadline(startUnixMs-1001, 0)}: "has the placement deadline",
+		{PlacementDeadline: protocol.NewPlacementDeadline(startUnixMs+1011, 0)}: "has the placement deadline",
+		{PlacementDeadline: protocol.NewDeadline(startUnixMs, 9_000)}:           "has the placement deadline",
+		{PlacementDeadline: protocol.NewDeadline(startUnixMs, 3_600_000)}:       "has the placement deadline",
+		{NeedsSwitch: true}:                  "needs a switch",
+		{ExchangeID: protocol.ExchangeID{1}}: "names the exchange",
+	} {
 		checked := loadFixture(t, version1Fixture)
-		conditions := protocol.Conditions{
-			ExchangeID: cmp.Or(exchangeID, protocol.ComputeExchangeID(checked.Genesis.Custody.Address)), PlacementDeadline: protocol.NewPlacementDeadline(1, 1), NeedsSwitch: true,
+		conditions.ExchangeID = cmp.Or(conditions.ExchangeID, protocol.ComputeExchangeID(checked.Genesis.Custody.Address))
+		for _, sent := range checked.requests {
+			sent.StartMs, sent.EndMs = 0, 10
 		}
-		c, r := &checker{record: checked, finalChain: indexChain(checked)}, &result{evidence: map[string]int{}}
+		c, r := &checker{record: checked, finalChain: indexChain(checked), startUnixMs: startUnixMs}, &result{evidence: map[string]int{}}
 		for _, final := range c.transactions {
 			final.Operations = conditions.Attach(final.Operations)
 		}
 		c.checkRequests(r)
 		violations := strings.Join(r.violations, "\n")
 		if r.evidence["operations_with_conditions"] == 0 || (violations == "") != (expectedViolation == "") || !strings.Contains(violations, expectedViolation) {
-			t.Errorf("exchange id %x gave the evidence %v and the violations %.300q, expected %q", exchangeID, r.evidence, violations, expectedViolation)
+			t.Errorf("%+v gave the evidence %v and the violations %.300q, expected %q", conditions, r.evidence, violations, expectedViolation)
 		}
 	}
 }

@@ -22,18 +22,19 @@ const (
 	// Limit prices are within priceSpreadPercent of the genesis price, and cross it by at most crossingPercent.
 	priceSpreadPercent = 20
 	crossingPercent    = 4
-	// One operation in explicitConditionsRatio has conditions from generateConditions.
+	// With generator.hasConditions, one operation in explicitConditionsRatio has conditions from generateConditions.
 	explicitConditionsRatio = 8
 )
 
 // generator produces the requests of one lane of one trader. Some are invalid on purpose.
 type generator struct {
-	genesis     *protocol.Genesis
-	keys        []*ledger.PrivateKey
-	random      *rand.Rand
-	getHeight   func() uint64
-	lastOrderID uint64
-	lastOrder   protocol.PlaceOrder
+	genesis       *protocol.Genesis
+	keys          []*ledger.PrivateKey
+	random        *rand.Rand
+	getHeight     func() uint64
+	hasConditions bool
+	lastOrderID   uint64
+	lastOrder     protocol.PlaceOrder
 }
 
 func selectOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -79,7 +80,7 @@ func (g *generator) generateOperations() *request {
 	}
 	sent := &request{Operations: protocol.WrapOperations(operations...)}
 	for index, operation := range operations {
-		if g.random.IntN(explicitConditionsRatio) == 0 {
+		if g.hasConditions && g.random.IntN(explicitConditionsRatio) == 0 {
 			sent.Operations[index].Data = g.generateConditions().EncodeOperation(operation)
 		}
 	}

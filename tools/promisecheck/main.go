@@ -35,6 +35,7 @@ func newRecordCommand() *cobra.Command {
 	flags.Uint64Var(&options.burstHeight, "burst-height", 40, "block after which the traders request 5,000 withdrawals at once")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed with which the network was prepared")
 	flags.IntVar(&options.traderCount, "traders", 600, "number of traders; at most the number in the genesis")
+	flags.BoolVar(&options.hasConditions, "conditions", false, "give one operation in eight conditions that often fail")
 	flags.DurationVar(&options.duration, "duration", 5*time.Minute, "time during which traders send requests; SIGINT ends it early")
 	flags.DurationVar(&options.drainTimeout, "drain-timeout", 3*time.Minute, "further time for requests to become final")
 	return command

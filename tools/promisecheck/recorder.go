@@ -34,6 +34,7 @@ type recordOptions struct {
 	burstHeight            uint64
 	seed                   uint64
 	traderCount            int
+	hasConditions          bool
 	duration, drainTimeout time.Duration
 }
 

@@ -29,7 +29,10 @@ const (
 )
 
 func (r *recorder) newGenerator(traderIndex int, stream uint64) *generator {
-	return &generator{genesis: r.genesis, keys: r.keys, getHeight: r.ledgerHeight.Load, random: rand.New(rand.NewPCG(r.seed, uint64(traderIndex)<<8|stream))}
+	return &generator{
+		genesis: r.genesis, keys: r.keys, getHeight: r.ledgerHeight.Load, hasConditions: r.hasConditions,
+		random: rand.New(rand.NewPCG(r.seed, uint64(traderIndex)<<8|stream)),
+	}
 }
 
 // runTrader sends deposits and data operations concurrently, each after the previous one is final.

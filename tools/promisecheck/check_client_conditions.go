@@ -1,0 +1,79 @@
+package main
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// clockErrorMsMax bounds the error of getStartUnixMs. An EVM block's timestamp is in whole seconds.
+const clockErrorMsMax = 1000
+
+// getStartUnixMs returns the Unix time at which the recorder started, according to the block that reached it fastest.
+func (c *checker) getStartUnixMs() int64 {
+	if c.startUnixMs == 0 {
+		for _, published := range c.publications {
+			if !published.IsDisconnect && published.Height < uint64(len(c.blocks)) && c.blocks[published.Height] != nil && !c.isForked(published.Height) {
+				c.startUnixMs = max(c.startUnixMs, int64(c.blocks[published.Height].TimestampMs)-published.ReceivedMs)
+			}
+		}
+	}
+	return c.startUnixMs
+}
+
+// removeConditions returns the operations of final without the conditions that the client has attached to sent, and checks each of those.
+func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransaction, sent *request) []ledger.Operation {
+	operations := slices.Clone(final.Operations)
+	for index := range operations {
+		operation, conditions, err := protocol.DecodeWithConditions(operations[index].Data)
+		if err != nil || conditions.IsZero() || index < len(sent.Operations) && bytes.Equal(operations[index].Data, sent.Operations[index].Data) {
+			continue
+		}
+		r.evidence["operations_with_conditions"]++
+		r.require(conditions.ExchangeID.IsZero() || conditions.ExchangeID == protocol.ComputeExchangeID(c.Genesis.Custody.Address),
+			"operation %d of transaction %s names the exchange %x", index, id, conditions.ExchangeID)
+		r.require(conditions.PlacementDeadline.IsZero() || c.isDefaultDeadline(conditions.PlacementDeadline, sent),
+			"operation %d of transaction %s has the placement deadline %+v, but its call lasted from %d to %d",
+			index, id, conditions.PlacementDeadline, c.getStartUnixMs()+sent.StartMs, c.getStartUnixMs()+sent.EndMs)
+		r.require(!conditions.NeedsSwitch || c.hasRequestedSwitch(sent),
+			"operation %d of transaction %s needs a switch that its sender had not requested", index, id)
+		operations[index].Data = protocol.EncodeOperation(operation)
+	}
+	return operations
+}
+
+// isDefaultDeadline reports whether deadline starts during the call of sent and has the documented duration. A client counts
+// the profile's interval until a header has told it the ledger's, and none on an EVM chain.
+func (c *checker) isDefaultDeadline(deadline protocol.Deadline, sent *request) bool {
+	startMs := deadline.ComputeStartMs()
+	elapsedMs := int64(startMs) - c.getStartUnixMs()
+	return sent.StartMs-clockErrorMsMax <= elapsedMs && elapsedMs <= sent.EndMs+clockErrorMsMax &&
+		slices.ContainsFunc([]uint64{0, c.Genesis.Profile().IntervalMs(), uint64(c.BlockIntervalMs)}, func(intervalMs uint64) bool {
+			return deadline == protocol.NewPlacementDeadline(startMs, intervalMs)
+		})
+}
+
+// hasRequestedSwitch reports whether the sender of sent had started a call that sets the dead-man switch before sent ended.
+func (c *checker) hasRequestedSwitch(sent *request) bool {
+	if c.switchRequestTimesMs == nil {
+		c.switchRequestTimesMs = map[ledger.Address]int64{}
+		for _, other := range c.requests {
+			if firstMs, found := c.switchRequestTimesMs[other.Sender]; (!found || other.StartMs < firstMs) && slices.ContainsFunc(other.Operations, setsSwitch) {
+				c.switchRequestTimesMs[other.Sender] = other.StartMs
+			}
+		}
+	}
+	firstMs, found := c.switchRequestTimesMs[sent.Sender]
+	return found && firstMs <= sent.EndMs
+}
+
+func setsSwitch(wrapped ledger.Operation) bool {
+	operation, _, _ := protocol.DecodeWithConditions(wrapped.Data) // A malformed operation sets none.
+	if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
+		operation = delegated.Operation
+	}
+	schedule, isSwitch := operation.(protocol.ScheduleCancelAll)
+	return isSwitch && schedule != protocol.ScheduleCancelAll{}
+}
