@@ -188,3 +188,8 @@ The ordinary load is within 1.1 to 1.4 times its limit. The crash's seconds with
 - **Without region A** the remaining signers are needed almost without exception, across a round trip of 220 ms. The median batch takes 300 to 350 ms, and the slowest tenth over 450.
 - **A slow gateway keeps its traders** until it is 3 s behind. In three of the five tables, one such machine decided its region's p99.
 - **The reserve for deposits** takes 100 slots of every fifth block, so a bank run can use at most 95.5%.
+
+## Sixth table
+
+**Question.** Do the faster forks, the faster delivery and the new admission meet the targets of the crash, the peak, a slow gateway, starved signers, starved replicas and a lost region, with 100 signers, 1 Gbit/s links and the full state?
+One machine has the memory for 12 signers with a tenth of that state, and its links have no limit. The targets are stated for the reference network, so no smaller one answers it. 699c950e runs on the same machines.
