@@ -29,6 +29,9 @@ const (
 	outageMs = 30 * ledger.SecondMs
 	// rateDecay is the part of the admitted rate's samples that each block keeps.
 	rateDecay = 0.75
+	// Signers undo and replace each block that a fork orphans, which excuses forkCostBlocks missed blocks. Forks in quick succession add up
+	// to forkBacklogBlocksMax, and signers that keep pace work off at least forkRecoveryBlocks in each block.
+	forkCostBlocks, forkBacklogBlocksMax, forkRecoveryBlocks = 1.25, 6, 0.25
 	// missedHeightsMax bounds the measured lag.
 	missedHeightsMax = 1024
 )
@@ -44,6 +47,8 @@ type Backpressure struct {
 	missedHeights []uint64
 	// forkHeadHeight is the head of the last fork, which was produced together with the replacements below it.
 	headHeight, forkHeadHeight uint64
+	// forkBacklogBlocks is the part of the lag that recent forks explain.
+	forkBacklogBlocks float64
 	// idleBlocks counts the blocks since a batch executed or none was outstanding, and punctualBlocks those since one was nearly late.
 	idleBlocks, punctualBlocks int
 	// admittedBytes over admittedSeconds is the recent rate of orders.
@@ -74,6 +79,7 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitin
 
 	previousLag := len(b.missedHeights)
 	lag := b.updateLag(block)
+	lag, previousLag = lag-int(b.forkBacklogBlocks), previousLag-int(b.forkBacklogBlocks)
 	if b.idleBlocks > b.outageBlocks {
 		lag = 0
 	}
@@ -100,6 +106,9 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitin
 func (b *Backpressure) updateLag(block *event.Block) int {
 	if block.Height <= b.headHeight {
 		b.forkHeadHeight = b.headHeight + 1
+		b.forkBacklogBlocks = min(b.forkBacklogBlocks+forkCostBlocks*float64(b.forkHeadHeight-block.Height), forkBacklogBlocksMax)
+	} else if block.Height > b.forkHeadHeight {
+		b.forkBacklogBlocks = max(0, b.forkBacklogBlocks-forkRecoveryBlocks)
 	}
 	b.headHeight = block.Height
 	if b.idleBlocks++; len(block.Executed) > 0 || len(block.Outstanding) == 0 {
