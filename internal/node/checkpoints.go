@@ -86,6 +86,8 @@ func (r *checkpointRecorder) observeBlock(chain *replay.Chain, block *event.Bloc
 	heightForProofs, heightForSnapshots := ledgerHeight, ledgerHeight
 	if r.gate.IsStarved() {
 		heightForProofs = farAhead
+		r.snapshots.ShedCaptures(block.ComputeWeight())
+		r.resumePoints.ShedCaptures(block.ComputeWeight())
 		// A brief starvation must not cost a whole interval's snapshot if tracking it is cheap. Its encoding waits at the gate.
 		if block.OperationCount > snapshot.SmallBlockOperationsMax {
 			heightForSnapshots = farAhead

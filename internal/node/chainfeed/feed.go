@@ -128,10 +128,21 @@ func (s *Subscription) pushBlock(block *Block) {
 	defer s.mutex.Unlock()
 	s.blocks = append(s.blocks, block)
 	s.weight += block.ComputeWeight()
-	for s.weight > s.weightMax && len(s.blocks) > backlogBlocksMin {
+	s.dropOldest(s.weightMax)
+	s.published.Send()
+}
+
+// TrimBacklog applies a lower weightMax once. Any goroutine may call it.
+func (s *Subscription) TrimBacklog(weightMax int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropOldest(weightMax)
+}
+
+func (s *Subscription) dropOldest(weightMax int) {
+	for s.weight > weightMax && len(s.blocks) > backlogBlocksMin {
 		s.popBlock()
 	}
-	s.published.Send()
 }
 
 func (s *Subscription) popBlock() *Block {

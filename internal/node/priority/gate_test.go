@@ -67,3 +67,23 @@ func TestOnlyRepeatedDenialIsStarvation(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryLastsInProportionToTheStarvedBacklog(t *testing.T) {
+	for blockCount, expected := range map[int]time.Duration{0: 0, 2: 2 * recoveryStep, 100: recoveryDurationMax} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := new(Gate)
+			gate.BeginBlock()
+			gate.EndBlock(true) // A backlog alone, as in a fork, needs no recovery.
+			gate.updateStarvation(0xff, probeInterval, time.Second, 0)
+			for range blockCount {
+				gate.BeginBlock()
+				gate.EndBlock(true)
+			}
+			gate.EndBlock(false)
+			gate.updateStarvation(0, probeInterval, probeInterval, 0)
+			startTime := time.Now()
+			require.NoError(t, gate.WaitForRecovery(t.Context()))
+			require.Equal(t, expected, time.Since(startTime))
+		})
+	}
+}

@@ -19,6 +19,9 @@ const (
 	// the gateway download the ledger's accounts and ask the ledger about each transaction that it holds.
 	gatewayBacklogWeightMax = 1 << 22
 	historyBacklogWeightMax = 1 << 19
+	// starvedBacklogWeightMax replaces the history's bound on a signer that is starved and behind. Blocks that wait make it take
+	// new memory for each further one, whose page faults can cost as much as the replay (journal/backpressure.md).
+	starvedBacklogWeightMax = 1 << 16
 	// A mass refund is costly to index, and its first batch has no block to spare. A signer's indexing waits for
 	// the next block or massRefundDelay, which leaves every core to the signature exchange.
 	massRefundBatchCount = 8
@@ -35,6 +38,9 @@ func (s *Server) PublishBlock(block *event.Block) {
 	s.publishedHeight = block.Height
 	s.hub.SetNodeHeight(block.Height)
 	s.recentBlocks.AddBlock(block.Source, block.BlockHash)
+	if s.options.Gate.IsStarvedAndBehind() {
+		s.historyBlocks.TrimBacklog(starvedBacklogWeightMax)
+	}
 	s.feed.Publish(chainfeed.NewBlock(s.options.Genesis, block))
 }
 
@@ -53,7 +59,8 @@ func (s *Server) trackTransactions(ctx context.Context) {
 	defer silenceTimer.Stop()
 	for {
 		updates := s.gatewayBlocks.NextBranch(ctx, func() uint64 { return s.options.Backend.GetStatus().LedgerHeight })
-		if updates == nil || (!s.options.IsGateway && s.options.Gate.Wait(ctx) != nil) {
+		// An inactive gateway has no work to defer, and the blocks in its backlog would keep a starved signer from reusing their memory.
+		if updates == nil || (!s.options.IsGateway && s.gateway.IsActive() && s.options.Gate.Wait(ctx) != nil) {
 			return
 		}
 		if s.options.IsGateway && s.options.Backend.GetStatus().State == api.StateLive {

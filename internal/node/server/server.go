@@ -266,7 +266,7 @@ func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*repl
 			return nil, ctx.Err()
 		}
 	}
-	if err := s.options.Gate.Wait(ctx); err != nil {
+	if err := s.options.Gate.WaitForRecovery(ctx); err != nil {
 		return nil, err
 	}
 	return s.loadNearestChain(ctx, heightMax)

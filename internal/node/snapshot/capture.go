@@ -15,6 +15,9 @@ import (
 // make the regular snapshots frequent.
 const SmallBlockOperationsMax = 5_000
 
+// starvedWeightMax bounds the blocks, as the sum of their event.Block.ComputeWeight, through which a starved node tracks a capture.
+const starvedWeightMax = 1 << 15
+
 // captureQueue holds the snapshots of the local chain that are not saved yet.
 type captureQueue struct {
 	chainLock sync.Locker
@@ -29,6 +32,8 @@ type capture struct {
 	*exchange.Snapshot
 	// request is nil until the block is final.
 	request *saveRequest
+	// starvedWeight sums the arguments of ShedCaptures.
+	starvedWeight int
 }
 
 type saveRequest struct {
@@ -44,6 +49,15 @@ func newCaptureQueue(chainLock sync.Locker) *captureQueue {
 
 func (q *captureQueue) captureHead(chain *replay.Chain) {
 	q.captures = append(q.captures, &capture{Snapshot: chain.State().CaptureSnapshot()})
+}
+
+// ShedCaptures precedes ObserveBlock for each block that the node applies while it lacks processor time. It abandons the captures
+// that have reached starvedWeightMax. Their encoding waits meanwhile, so each would keep copying all that the blocks overwrite.
+func (q *captureQueue) ShedCaptures(blockWeight int) {
+	q.captures = slices.DeleteFunc(q.captures, func(captured *capture) bool {
+		captured.starvedWeight += blockWeight
+		return captured.starvedWeight > starvedWeightMax
+	})
 }
 
 // trackBlock must follow each block. It passes the captures that became final to unsaved.

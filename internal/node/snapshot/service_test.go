@@ -249,3 +249,17 @@ func TestUnreadableSnapshotIsSkippedAndKept(t *testing.T) {
 	require.Equal(t, 10, openNode(t, node.store.directory).chain.Head().Height)
 	require.Value(os.Lstat(path))
 }
+
+// LOAD-2: a capture that waited for a starved signer copied every order that the following blocks changed.
+func TestStarvedNodeTracksACaptureOnlyThroughLittleWork(t *testing.T) {
+	for blockWeight, expectedHeights := range map[int][]uint64{starvedWeightMax / 2: {10}, starvedWeightMax: nil} {
+		node, producer := openNode(t, t.TempDir()), replaytest.NewProducer(testGenesis)
+		node.applyBlocks(produceBlocks(producer, 10, 1), 0)
+		for range 2 {
+			node.ShedCaptures(blockWeight)
+			node.applyBlocks(produceBlocks(producer, 1, 1), 0)
+		}
+		node.expectHeights(expectedHeights...)
+		require.Equal(t, len(expectedHeights), len(node.captures))
+	}
+}
