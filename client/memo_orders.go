@@ -1,11 +1,13 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -14,7 +16,6 @@ import (
 type memoOrder struct {
 	deposit        *entry
 	operationIndex int
-	id             uint64
 }
 
 // listMemoOrders returns the orders that call would undo in the memos of earlier deposits that are not final. It needs the mutex.
@@ -22,8 +23,11 @@ func (s *Sender) listMemoOrders(call *traderCall) (orders []memoOrder) {
 	if !call.undoesCalls || call.request.Lane == protocol.LaneTransfer {
 		return nil
 	}
+	deposits := slices.Clone(s.walletDeposits)
 	for _, id := range s.machine.ListLane(submit.Lane{Account: call.request.Key.Address(), Index: protocol.LaneTransfer}) {
-		e := s.entries[id]
+		deposits = append(deposits, s.entries[id])
+	}
+	for _, e := range deposits {
 		if e == nil || e.call == nil || e.call.registration == nil || !e.call.registration.isSupersededBy(call.registration) {
 			continue
 		}
@@ -32,21 +36,42 @@ func (s *Sender) listMemoOrders(call *traderCall) (orders []memoOrder) {
 			if !isOrder || e.transaction.Operations[index].Transfer == nil {
 				continue
 			}
-			order.ID = protocol.ComputeMemoOrderID(s.chainID, id, index)
 			if slices.ContainsFunc(call.registration.listOperations(), func(later protocol.Operation) bool { return supersedes(later, order) }) {
-				orders = append(orders, memoOrder{e, index, order.ID})
+				orders = append(orders, memoOrder{e, index})
 			}
 		}
 	}
 	return orders
 }
 
+// startWalletCall ends registration, whose EVM transaction with operation has hash, and shows a deposit's memo to listMemoOrders
+// until endWalletCall. The Sender does not deliver the returned entry.
+func (s *Sender) startWalletCall(registration *callRegistration, operation ledger.Operation, hash ledger.Hash) *entry {
+	e := &entry{submission: newSubmission(), call: &traderCall{sendOptions: sendOptions{registration: registration}}}
+	e.submission.id, e.transaction.Operations = hash, []ledger.Operation{operation}
+	s.update(func() {
+		if registration.endRegistration(); operation.Transfer != nil && operation.Transfer.Memo != "" {
+			s.walletDeposits = append(s.walletDeposits, e)
+		}
+	})
+	return e
+}
+
+func (s *Sender) endWalletCall(e *entry, outcome *api.TransactionLookup, err error) {
+	s.update(func() {
+		s.walletDeposits = slices.DeleteFunc(s.walletDeposits, func(other *entry) bool { return other == e })
+		if _, e.hasFailed = errors.AsType[*RefusedError](err); outcome != nil {
+			e.claimed = &api.TransactionLookup{Inclusion: outcome.Inclusion, Operations: slices.Clone(outcome.Operations)} // The caller may modify outcome.
+		}
+	})
+}
+
 // checkMemoOrders returns ErrPartiallyExecuted if one of c.memoOrders may have outlived c, whose outcome has an inclusion. It needs the mutex.
 func (c *traderCall) checkMemoOrders(outcome *api.TransactionLookup) error {
 	for _, order := range c.memoOrders {
 		if order.mayOutliveCall(outcome) {
-			return fmt.Errorf("%w: it may have overtaken deposit %s, whose memo places order %d; await that deposit and cancel the order",
-				ErrPartiallyExecuted, order.deposit.submission.id, order.id)
+			return fmt.Errorf("%w: it may have overtaken deposit %s, whose memo places an order; await that deposit and cancel the order",
+				ErrPartiallyExecuted, order.deposit.submission.id)
 		}
 	}
 	return nil
@@ -60,17 +85,19 @@ func (o memoOrder) mayOutliveCall(outcome *api.TransactionLookup) bool {
 	switch {
 	case o.deposit.hasFailed:
 		return false
-	case deposit == nil:
+	case deposit == nil || deposit.Inclusion == nil:
 		return true
 	case deposit.Inclusion.Height < outcome.Inclusion.Height:
 		return false
 	}
-	isClosed := slices.ContainsFunc(deposit.Operations, func(operation api.OperationOutcome) bool {
-		return operation.Index == o.operationIndex &&
-			(operation.Status == api.OperationRejected || (operation.Order != nil && operation.Order.Status != api.OrderOpen))
-	})
-	isKeptAsQuote := slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
-		return slices.ContainsFunc(operation.Quotes, func(quote api.QuoteOutcome) bool { return quote.OrderID == o.id })
+	index := slices.IndexFunc(deposit.Operations, func(operation api.OperationOutcome) bool { return operation.Index == o.operationIndex })
+	if index < 0 {
+		return true
+	}
+	order := deposit.Operations[index].Order
+	isClosed := deposit.Operations[index].Status == api.OperationRejected || (order != nil && order.Status != api.OrderOpen)
+	isKeptAsQuote := order != nil && slices.ContainsFunc(outcome.Operations, func(operation api.OperationOutcome) bool {
+		return slices.ContainsFunc(operation.Quotes, func(quote api.QuoteOutcome) bool { return quote.OrderID == order.ID })
 	})
 	return !isClosed && !isKeptAsQuote
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -41,5 +42,31 @@ func TestCallBehindAMemoOrderIsSignedOnceAndReportsThatOrder(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestCancelReportsAWalletsMemoOrderUnlessThatDepositHasEnded(t *testing.T) {
+	for name, test := range map[string]struct {
+		outcome    *api.TransactionLookup
+		err        error
+		isReported bool
+	}{
+		"unconfirmed":   {nil, new(UnconfirmedError), true},
+		"reverted":      {nil, &RefusedError{Code: CodeReverted}, false},
+		"earlier block": {&api.TransactionLookup{Inclusion: new(api.Inclusion)}, nil, false},
+		"later block":   {&api.TransactionLookup{Inclusion: &api.Inclusion{Height: 99}}, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+				deposit := ledger.Operation{Transfer: &ledger.Transfer{To: testCustody, Coin: "COIN", Amount: 500, Memo: "buy 1 KAL @ 0.25"}}
+				_, registration := f.sender.registerRequest(t.Context(), []ledger.Operation{deposit})
+				call := f.sender.startWalletCall(registration, deposit, ledger.Hash{1})
+				getError := f.startOperation(protocol.CancelAll{})
+				f.sender.endWalletCall(call, test.outcome, test.err)
+				f.base.produceBlocks(finalBlocks)
+				require.Equal(t, test.isReported, errors.Is(getError(), ErrPartiallyExecuted))
+				require.Equal(t, 0, len(f.sender.walletDeposits))
+			})
+		})
 	}
 }

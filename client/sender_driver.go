@@ -46,6 +46,8 @@ type driver struct {
 	callCount      uint64
 	// switchRequests lists, in the order of their lane, the last request that is final and the later ones.
 	switchRequests []switchRequest
+	// walletDeposits lists the deposits with a memo that an EVM wallet has sent, and whose calls have not returned.
+	walletDeposits []*entry
 	// isCheckingExchange is set while startExchangeCheck runs.
 	isCheckingExchange bool
 	// failureCount counts the failures since the last answer.

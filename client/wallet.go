@@ -162,15 +162,20 @@ func (t *Trader) executeWithWallet(ctx context.Context, operations []ledger.Oper
 	if err := t.checkEVMRecipient(ctx, operations[0], options.recipient); err != nil {
 		return nil, err
 	}
-	sent, err := sendWalletOperation(ctx, wallet, operations[0], func() { t.sender.update(options.registration.endRegistration) })
+	var call *entry
+	sent, err := sendWalletOperation(ctx, wallet, operations[0], func(hash ledger.Hash) {
+		call = t.sender.startWalletCall(options.registration, operations[0], hash)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return t.waitForWalletOutcome(ctx, sent, true)
+	outcome, err := t.waitForWalletOutcome(ctx, sent, true)
+	t.sender.endWalletCall(call, outcome, err)
+	return outcome, err
 }
 
 // sendWalletOperation calls reportSent once operation has its nonce. After an error, at most an approval was sent.
-func sendWalletOperation(ctx context.Context, wallet *evmwallet.Wallet, operation ledger.Operation, reportSent func()) (*evmwallet.Sent, error) {
+func sendWalletOperation(ctx context.Context, wallet *evmwallet.Wallet, operation ledger.Operation, reportSent func(hash ledger.Hash)) (*evmwallet.Sent, error) {
 	usesAllowance := operation.Transfer != nil && operation.Transfer.Memo != ""
 	if usesAllowance {
 		if wallet.AllowanceLock.Acquire(ctx, 1) != nil {
@@ -195,7 +200,7 @@ func sendWalletOperation(ctx context.Context, wallet *evmwallet.Wallet, operatio
 	if err != nil {
 		return nil, err
 	}
-	if reportSent(); usesAllowance {
+	if reportSent(ledger.Hash(sent.Hash)); usesAllowance {
 		_ = waitForReceipt(ctx, wallet, sent) // The wait for its outcome meets the same error.
 	}
 	return sent, nil

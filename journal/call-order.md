@@ -20,4 +20,4 @@ A signed transaction cannot be failed. In its own lane the cancel follows it. A 
 | Hold the cancel until a block has the deposit, or send the deposit in the data lane | A deposit can wait for a transfer slot for 5 blocks, and for ever under a filler. Every other order would stay open meanwhile. |
 | **Send the call at once, and report an order that may have outlived it** | Chosen, in both clients. The caller must cancel that order itself. |
 
-The Go client does not track an EVM wallet's deposit, and a concurrent cancel can still miss it without an error.
+An EVM wallet's deposit has its outcome only once it is finalized, so a cancel that ends earlier reports it even if it has covered the order.

@@ -12,4 +12,6 @@ That also covers ladders with quotes, and a fork that reorders the two. [The opt
 
 **Cost:** The memo's order stays open until the caller cancels it. Over HTTP, a call that returns at inclusion can report a deposit of its own block whose outcome has not arrived yet.
 
-**Tests:** `TestCallBehindAMemoOrderIsSignedOnceAndReportsThatOrder`, `TestCancelInTheBlockOfAMemoOrderSucceedsOnlyIfItClosesThatOrder` and `memo-orders.test.ts`. They replace the three tests of the second transaction and the expected failure of CLIENT-401.
+On real processes, the scripts of CALL-50 and CALL-70 pass unchanged, and each overtaking cancel or ladder in the latter ends with an error.
+
+**Tests:** `TestCancelReportsAWalletsMemoOrderUnlessThatDepositHasEnded`, `TestCallBehindAMemoOrderIsSignedOnceAndReportsThatOrder`, `TestCancelInTheBlockOfAMemoOrderSucceedsOnlyIfItClosesThatOrder` and `memo-orders.test.ts`. They replace the three tests of the second transaction and the expected failure of CLIENT-401.

@@ -11,6 +11,8 @@ A memo is exempt, because the deriver accepts only that form there. Checksummed 
 
 **Cost:** One byte. Clients of 0.5.0 can pay only their own address after the activation. A TypeScript payment in the 30 s after the activation can be rejected once, and is safe to repeat.
 
-**What remains:** A program that sets the condition for an Ed25519 key's bytes still loses the coins. The reference model, the simulation and the audit do not check this rule.
+**What remains:** A program that sets the condition for an Ed25519 key's bytes still loses the coins. The audit checks the rule. The reference model and the simulation do not.
 
 **Tests:** `TestEVMChainPaysAnotherAccountOnlyIfItIsNamedAsAWallet`, `TestWithdrawalToAnotherWalletIsPaid` on geth, and the last test of `conditions.test.ts`.
+
+The reproductions of CHAIN-1, CHAIN-8 and CHAIN-16 build withdrawals to other addresses by hand, and so need the condition's byte in their `encode_withdrawal`. Copies with only that change pass.

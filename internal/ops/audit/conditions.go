@@ -14,9 +14,18 @@ func (a *Auditor) checkExchangeID(source *operationContext, operation protocol.O
 	}
 }
 
+// checkPayeeForm checks that an accepted operation has paid another account only in the form of its ledger.
+func (a *Auditor) checkPayeeForm(source *operationContext, operation protocol.Operation, namesWallet bool) {
+	payee, isEVM, parameters := protocol.GetPayee(operation), a.genesis.EVM != nil, a.getRegistry().Parameters()
+	isRequired := isEVM && !payee.IsZero() && payee != source.transaction.Sender && parameters.GetRules().RequiresWalletRecipients
+	if (isRequired && !namesWallet) || (namesWallet && !isEVM) {
+		a.addViolation(PromiseDeposits, "an operation of %s was accepted, although its payee %s lacks the form of this ledger", source.transaction.Sender, payee)
+	}
+}
+
 // recordConditions keeps the conditions of an accepted operation that concern its orders.
 func (b *expiryBook) recordConditions(cause event.Cause, conditions protocol.Conditions) {
-	conditions.ExchangeID = protocol.ExchangeID{}
+	conditions.ExchangeID, conditions.NamesWallet = protocol.ExchangeID{}, false
 	setOrDelete(b.conditions, cause, conditions)
 }
 

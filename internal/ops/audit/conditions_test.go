@@ -1,9 +1,13 @@
 package audit
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -29,4 +33,17 @@ func TestEffectAgainstTheConditionsIsReported(t *testing.T) {
 			f.expectViolations(Conditions{}, expected)
 		})
 	}
+}
+
+func TestAcceptedPaymentToPlainBytesOnAnEVMChainIsReported(t *testing.T) {
+	genesis, transfer := replaytest.NewGenesis(operatorCount, 2), protocol.TransferToken{Asset: replaytest.KAL, Amount: 1_000, To: bob}
+	replaytest.ConvertToEVM(genesis)
+	f := newFixtureAt(t, genesis)
+	f.produceBlock(f.NewOperations(alice, transfer), f.NewTransaction(alice, ledger.Operation{Data: protocol.Conditions{NamesWallet: true}.EncodeOperation(transfer)}))
+	f.expectViolations(Conditions{})
+	f.modifyEvents = func(events *event.Block) { events.Rejections = nil }
+	f.produceBlock(f.NewOperations(alice, transfer))
+	require.Equal(t, true, slices.ContainsFunc(f.BuildReport(Conditions{}).Violations, func(violation Violation) bool {
+		return strings.Contains(violation.Message, "lacks the form of this ledger")
+	}))
 }

@@ -54,6 +54,7 @@ func (a *Auditor) auditTransactions(events *event.Block) {
 				// A payload that does not decode has no effect here, so any effect that it had fails a balance check.
 				decoded, conditions, _ := protocol.DecodeWithConditions(operation.Data)
 				a.checkExchangeID(&source, decoded, conditions.ExchangeID)
+				a.checkPayeeForm(&source, decoded, conditions.NamesWallet)
 				a.Expiries.recordConditions(cause, conditions)
 				a.applyOperation(&source, decoded)
 				a.Expiries.recordOperation(cause, source.transaction.Sender, decoded)
