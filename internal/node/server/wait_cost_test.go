@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -85,5 +86,37 @@ func TestHistoryThatStaysOneBlockBehindAnswersAList(t *testing.T) {
 		n.server.PublishBlock(head)
 		page := readNext[api.Page[api.Block]](response)
 		require.Equal(t, []any{head.Height, false}, []any{page.Height, page.Stale})
+	})
+}
+
+func TestUpdateBetweenBlocksVisitsOnlyChangedTags(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		const openCount, addedCount = 300, 20
+		s := n.openSession(t)
+		var orders []*ledger.SignedTransaction
+		for sequence := range uint64(openCount + addedCount) {
+			orders = append(orders, signSellerAsk(sequence))
+		}
+		s.submit(0, orders[:openCount]...)
+		time.Sleep(2 * ledgerRoundTrip)
+		n.publishSigned()
+		s.readStatements()
+		startCount := n.server.traders.hub.CountVisits()
+		for _, order := range orders[openCount:] {
+			s.submit(traderstream.FlagMempool, order)
+			time.Sleep(time.Millisecond)
+			s.requests <- traderstream.AppendRequests(nil, []traderstream.Request{{Kind: traderstream.RequestSubmit, Tag: 1 << 20}})
+		}
+		time.Sleep(3 * ledgerRoundTrip)
+		kindCounts := map[traderstream.StatementKind]int{}
+		for _, statement := range s.readStatements() {
+			if statement.Tag >= openCount {
+				kindCounts[statement.Kind]++
+			}
+		}
+		require.Equal(t, map[traderstream.StatementKind]int{traderstream.StatementMempool: addedCount, traderstream.StatementDeclined: addedCount}, kindCounts)
+		if visitCount := n.server.traders.hub.CountVisits() - startCount; visitCount > 4*addedCount {
+			t.Errorf("%d new transactions caused %d visits", 2*addedCount, visitCount)
+		}
 	})
 }

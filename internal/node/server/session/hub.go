@@ -95,6 +95,7 @@ type Hub struct {
 	changed    wait.Signal
 	hasNewHead atomic.Bool
 	lastPass   atomic.Pointer[wakePass]
+	visitCount atomic.Uint64
 
 	mutex sync.Mutex
 	// waiting holds the sessions that have transactions. An idle one costs nothing in a block.
@@ -117,6 +118,9 @@ func NewHub(options Options) *Hub {
 
 // GetHeartbeat returns the time within which an update follows a submission.
 func (h *Hub) GetHeartbeat() time.Duration { return h.heartbeat }
+
+// CountVisits returns how often the updates of all sessions have visited a transaction.
+func (h *Hub) CountVisits() uint64 { return h.visitCount.Load() }
 
 // WakeSessions must follow each change of the head of Options.GetView. Run then wakes the sessions that have transactions.
 func (h *Hub) WakeSessions() {

@@ -20,16 +20,24 @@ type jsonWait struct {
 	isLast bool
 }
 
-// startJSONWait does nothing while the client has too many waits. The end of each one, and each heartbeat, tries again.
-func (s *Session) startJSONWait(current *transactionWait) {
-	release, err := s.client.ReserveWait()
-	if err != nil {
-		return
+// startJSONWaits stops once the client has too many waits. The end of each one, and each heartbeat, tries again.
+func (s *Session) startJSONWaits() {
+	for ; len(s.unstarted) > 0; s.unstarted[0], s.unstarted = nil, s.unstarted[1:] {
+		if current := s.unstarted[0]; !current.hasEnded {
+			release, err := s.client.ReserveWait()
+			if err != nil {
+				return
+			}
+			s.startJSONWait(current, release)
+		}
 	}
+}
+
+func (s *Session) startJSONWait(current *transactionWait, release func()) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	current.json = &jsonWait{cancel: cancel}
 	go func() {
-		defer s.changed.Send()
+		defer s.reportChange(current)
 		defer release()
 		err := errPanic
 		panics.CatchAndLog(s.hub.options.Logger, "wait for a streamed transaction", func() {
@@ -56,7 +64,7 @@ func (s *Session) recordLine(current *transactionWait, line *api.SubmissionUpdat
 	if !current.hasEnded {
 		s.setJSON(current.json, encoded)
 		current.json.isLast = line.Transactions[0].Done || line.Transactions[0].Stage == api.StageUnknown
-		s.changed.Send()
+		s.reportChange(current)
 	}
 	return nil
 }
@@ -68,7 +76,7 @@ func (s *Session) setJSON(target *jsonWait, line []byte) {
 }
 
 func (b *updateBuilder) takeJSON(current *transactionWait) {
-	if current.json.unsent == nil || !b.hasRoom() {
+	if current.json.unsent == nil || !b.hasRoom(current) {
 		return
 	}
 	b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementJSON, JSON: current.json.unsent})
@@ -86,7 +94,7 @@ func (s *Session) encodeLine(line *api.SubmissionUpdate) ([]byte, error) {
 // replaceInclusion reports whether it has added the outcome that a transaction has after a fork. The old inclusion cannot
 // stand until the jsonWait's first line, and its revocation would call an included transaction queued.
 func (b *updateBuilder) replaceInclusion(current *transactionWait) bool {
-	if !b.hasRoom() {
+	if !b.hasRoom(current) {
 		return false
 	}
 	line := b.client.FindOutcome(current.transaction.ID)

@@ -38,6 +38,15 @@ type transactionWait struct {
 	// mempoolHeight is the first head at which the transaction was in the mempool, or 0.
 	mempoolHeight uint64
 	json          *jsonWait
+
+	// number is the position in the order of submission.
+	number uint64
+	share  waitShare
+	// isUnreported is set while the client lacks its stage mempool. isInUnreported is set while it is in Session.unreported,
+	// and isInUnstarted from its addition to Session.unstarted on.
+	isUnreported, isInUnreported, isInUnstarted bool
+	// isChanged is set while it is in Session.changedWaits, whose mutex guards it.
+	isChanged bool
 }
 
 func (s *Session) handleRequest(request traderstream.Request) error {
@@ -65,7 +74,9 @@ func (s *Session) handleRequest(request traderstream.Request) error {
 		ReplacesHeld: s.hub.options.GetView().ReplacesHeld,
 		HandleChange: func(state forwarder.State) {
 			if isNewsBetweenBlocks(state, added.reportsMempool) {
-				s.changed.Send()
+				s.reportChange(added)
+			} else if s.ctx.Err() == nil {
+				s.changedWaits.add(added)
 			}
 		},
 	}, func(receipts []forwarder.Receipt, err error) { s.recordReceipt(added, receipts, err) })
@@ -116,6 +127,9 @@ func (s *Session) addWait(added *transactionWait) error {
 		s.hub.setWaiting(s, true)
 	}
 	s.waits, s.waitsByTag[added.tag] = append(s.waits, added), added
+	added.number = s.submissionCount
+	s.submissionCount++
+	s.changedWaits.add(added)
 	s.addMemory(added.memoryBytes)
 	if now := time.Now(); s.promiseTime.Sub(now) > s.sent.heartbeat {
 		s.promiseUpdate(now, s.sent.heartbeat)
@@ -133,6 +147,7 @@ func (s *Session) endWait(ended *transactionWait) {
 	}
 	ended.hasEnded = true
 	delete(s.waitsByTag, ended.tag)
+	s.setShare(ended, waitShare{})
 	if ended.json != nil {
 		ended.json.cancel()
 		s.setJSON(ended.json, nil)
@@ -150,7 +165,7 @@ func (s *Session) recordReceipt(submitted *transactionWait, receipts []forwarder
 	}
 	// A repeated transaction may be in any stage already.
 	if err != nil || submitted.needsJSON || submitted.receipt.GetState().Stage != api.StageQueued {
-		s.changed.Send()
+		s.reportChange(submitted)
 	}
 }
 

@@ -54,11 +54,19 @@ type Session struct {
 	idlePosition *list.Element
 	idleTime     time.Time
 
+	changedWaits changedWaits
+
 	mutex sync.Mutex
 	// waits is in the order of submission. The writer removes those that have ended.
 	waits      []*transactionWait
 	waitsByTag map[uint64]*transactionWait
-	credit     credit
+	// submissionCount numbers the waits, and shares is the sum of theirs.
+	submissionCount uint64
+	shares          waitShare
+	lastFullVisit   fullVisit
+	// unreported lists the waits whose stage mempool an update reports only if it is due anyway, and unstarted those that lack a jsonWait.
+	unreported, unstarted []*transactionWait
+	credit                credit
 	// promiseTime is when the next update is due, and timer wakes the writer then.
 	promiseTime time.Time
 	timer       *time.Timer
@@ -117,7 +125,8 @@ func (s *Session) releaseResources() {
 	for _, open := range s.waits {
 		s.endWait(open)
 	}
-	s.waits = nil
+	s.waits, s.unreported, s.unstarted = nil, nil, nil
+	s.changedWaits.takeAll()
 	s.addMemory(-s.memoryBytes)
 	s.hub.setWaiting(s, false)
 }

@@ -46,8 +46,6 @@ type updateBuilder struct {
 	waitSummary
 	update *traderstream.Update
 	view   *View
-	// unreported holds the waits whose stage mempool the update reports only if it is due anyway.
-	unreported []*transactionWait
 }
 
 // buildUpdate reports whether the client needs an update, which it then records as sent.
@@ -56,20 +54,16 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 	defer s.mutex.Unlock()
 	*update = traderstream.Update{Statements: update.Statements[:0]}
 	b := updateBuilder{Session: s, update: update, view: view}
-	endedBytes := 0
-	for _, open := range s.waits {
+	selected, isAll := s.selectWaits(view, now)
+	for _, open := range selected {
 		if !open.hasEnded {
 			b.refreshWait(open)
 		}
-		if open.hasEnded {
-			endedBytes += open.memoryBytes
-		}
 	}
-	s.addMemory(-endedBytes)
-	hadWaits := len(s.waits) > 0
-	if s.waits = slices.DeleteFunc(s.waits, func(open *transactionWait) bool { return open.hasEnded }); hadWaits && len(s.waits) == 0 {
-		s.hub.setWaiting(s, false)
-	}
+	s.hub.visitCount.Add(uint64(len(selected)))
+	s.removeEndedWaits(isAll)
+	s.startJSONWaits()
+	b.pendingBytes, b.omittedBytes, b.hasUnsettled = s.shares.pendingBytes, s.shares.omittedBytes, s.shares.unsettledCount > 0
 	roomBytes := s.computeRoom(view, &b.waitSummary)
 	hasNewStatus := !bytes.Equal(view.Status, s.sent.status)
 	// Without credit, the finality of orders waits for the update that brings credit, which saves a busy node a third of its writes.
@@ -77,9 +71,14 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 	if !b.isDue && now.Before(s.promiseTime) && !hasNewStatus && view.AsOf.Stale == s.sent.isStale && !s.credit.isWorthSending(roomBytes) {
 		return false
 	}
-	for _, admitted := range b.unreported {
-		b.addStatement(admitted, traderstream.Statement{Kind: traderstream.StatementMempool})
+	slices.SortFunc(s.unreported, compareSubmissionOrder)
+	for _, admitted := range s.unreported {
+		if admitted.isUnreported && !admitted.hasEnded {
+			b.addStatement(admitted, traderstream.Statement{Kind: traderstream.StatementMempool})
+		}
+		admitted.isUnreported, admitted.isInUnreported = false, false
 	}
+	s.unreported = nil
 	s.credit.grant(roomBytes)
 	interval, heartbeat := idleHeartbeat, max(s.hub.heartbeat, view.BusyHeartbeat)
 	if b.hasUnsettled {
@@ -111,16 +110,18 @@ func (b *updateBuilder) addStatement(subject *transactionWait, statement traders
 	b.update.Statements, b.isDue = append(b.update.Statements, statement), true
 }
 
-// hasRoom reports whether the update takes another outcome, and otherwise schedules the next update.
-func (b *updateBuilder) hasRoom() bool {
+// hasRoom reports whether the update takes the outcome of current, and otherwise schedules the next update.
+func (b *updateBuilder) hasRoom(current *transactionWait) bool {
 	if b.statementBytes >= statementBytesMax {
-		b.changed.Send()
+		b.reportChange(current)
 	}
 	return b.statementBytes < statementBytesMax
 }
 
 // refreshWait adds at most one statement.
 func (b *updateBuilder) refreshWait(current *transactionWait) {
+	b.setShare(current, waitShare{})
+	current.isUnreported = false
 	if current.decline != nil {
 		decline := traderstream.Decline{RetryAfterMs: current.decline.RetryAfterMs, Code: current.decline.Code, Detail: current.decline.Detail}
 		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementDeclined, Decline: decline})
@@ -131,7 +132,6 @@ func (b *updateBuilder) refreshWait(current *transactionWait) {
 		state := current.getState()
 		if !b.includeOutcome(current, state) {
 			b.refreshUnsettled(current, state)
-			b.hasUnsettled = b.hasUnsettled || !current.hasEnded
 			return
 		}
 	}
@@ -149,7 +149,7 @@ func (b *updateBuilder) isIncluded(current *transactionWait) bool {
 // includeOutcome reports whether it has added the statement of an inclusion.
 func (b *updateBuilder) includeOutcome(current *transactionWait, state forwarder.State) bool {
 	// The forwarder can be ahead of the view, whose next head then wakes the session.
-	if current.needsJSON || state.Stage != api.StageIncluded || state.IncludedHeight > b.view.AsOf.Height || !b.hasRoom() {
+	if current.needsJSON || state.Stage != api.StageIncluded || state.IncludedHeight > b.view.AsOf.Height || !b.hasRoom(current) {
 		return false
 	}
 	outcome, found := b.view.Find(current.transaction.ID, state.IncludedHeight)
@@ -168,37 +168,42 @@ func (b *updateBuilder) includeOutcome(current *transactionWait, state forwarder
 
 // refreshUnsettled is refreshWait for a transaction that has no binary outcome at this head.
 func (b *updateBuilder) refreshUnsettled(current *transactionWait, state forwarder.State) {
+	share := waitShare{unsettledCount: 1}
 	switch state.Stage {
 	case api.StageQueued, api.StageMempool:
-		b.countPending(current, state)
+		b.countPending(current, state, &share)
 	case api.StageRefused, api.StageUnknown:
 		current.needsJSON = true
 	}
-	if current.needsJSON && current.hasReceipt && current.json == nil {
-		b.startJSONWait(current)
+	b.setShare(current, share)
+	if current.needsJSON && current.hasReceipt && !current.isInUnstarted {
+		current.isInUnstarted, b.unstarted = true, append(b.unstarted, current)
 	}
 	switch isInMempool := state.Stage == api.StageMempool && !current.needsJSON; {
 	case current.sentKind == traderstream.StatementIncluded && current.needsJSON && b.replaceInclusion(current):
 	case current.sentKind == traderstream.StatementIncluded,
 		current.sentKind == traderstream.StatementMempool && state.Stage == api.StageQueued:
 		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementQueued})
-		b.changed.Send() // The statement that follows the revocation may be ready.
+		b.reportChange(current) // The statement that follows the revocation may be ready.
 	case current.json != nil:
 		b.takeJSON(current)
 	case isInMempool && current.sentKind != traderstream.StatementMempool:
-		b.unreported, b.isDue = append(b.unreported, current), b.isDue || current.reportsMempool
+		current.isUnreported, b.isDue = true, b.isDue || current.reportsMempool
+		if !current.isInUnreported {
+			current.isInUnreported, b.unreported = true, append(b.unreported, current)
+		}
 	}
 }
 
 // countPending counts a transaction as omitted if the mempool had it before the head's parent arrived, or has no room for it.
-func (b *updateBuilder) countPending(current *transactionWait, state forwarder.State) {
+func (b *updateBuilder) countPending(current *transactionWait, state forwarder.State, share *waitShare) {
 	if state.Stage == api.StageMempool && current.mempoolHeight == 0 {
 		current.mempoolHeight = b.view.AsOf.Height
 		if b.view.AsOf.Height == b.credit.windowHeight { // It was admitted after that block arrived.
 			current.mempoolHeight++
 		}
 	}
-	b.pendingBytes += current.orderBytes
+	share.pendingBytes = current.orderBytes
 	omissionBlocks := uint64(1)
 	if b.view.Fill < fullBlockFill {
 		omissionBlocks = b.hub.options.Profile.CountBlocks(omissionMs)
@@ -206,7 +211,7 @@ func (b *updateBuilder) countPending(current *transactionWait, state forwarder.S
 	isOmitted := state.Stage == api.StageMempool && current.mempoolHeight+omissionBlocks <= b.view.AsOf.Height
 	// A transfer may rightly wait long for the transfer cap.
 	if (isOmitted || state.Result.Code == ledger.SubmitMempoolFull) && current.transaction.Signed.Transaction.CountTransfers() == 0 {
-		b.omittedBytes += current.orderBytes
+		share.omittedBytes = current.orderBytes
 	}
 }
 
