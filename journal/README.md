@@ -169,3 +169,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [sustained-blocks.md](sustained-blocks.md): the mean time of consecutive full blocks, and the search for the slowest mix
 - [trim-scan.md](trim-scan.md): finding the smallest orders in a compact array, with a radix sort
 - [ladder-batches.md](ladder-batches.md): checking and holding the funds of a ladder's side once
+- [route-isolation.md](route-isolation.md): what the costliest use of each route, topic and message costs another client, and the charge for records

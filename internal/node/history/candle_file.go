@@ -256,5 +256,6 @@ func (v *View) loadCandles(s series, number uint64) []Candle {
 	for candle := range unsaved.listCandles(unsavedSeries) {
 		file.addCandle(candle)
 	}
+	v.readBytes += recordBytes * (1 + len(file.candles)/candlesPerRecord)
 	return file.candles
 }

@@ -364,3 +364,17 @@ func codeLadder(c *coder, field **event.LadderResult) {
 		c.buffer = protocol.AppendQuoteOutcomes(c.buffer, ladder.FirstID, ladder.Outcomes)
 	}
 }
+
+// quotesPerOutcome is the number of a ladder's quotes that take as long to render as one operation.
+const quotesPerOutcome = 8
+
+// CountOutcomes returns the size of t's rendered outcome, in operations.
+func (t *Transaction) CountOutcomes() int {
+	quoteCount := 0
+	for index := range t.Operations {
+		if ladder := t.Operations[index].Ladder; ladder != nil {
+			quoteCount += len(ladder.Outcomes)
+		}
+	}
+	return len(t.Operations) + len(t.WalletTransfers) + quoteCount/quotesPerOutcome
+}

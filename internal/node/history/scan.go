@@ -185,7 +185,8 @@ func (c *keyCursor) advance(keyCount int) {
 }
 
 func (s scanner) readEntry(keys run, index int, log io.ReaderAt) entry {
-	stored, _, err := s.entries.readEntry(log, int64(keys.getKey(index)&offsetMask))
+	stored, size, err := s.entries.readEntry(log, int64(keys.getKey(index)&offsetMask))
+	s.readBytes += max(size, recordBytes)
 	s.checkRead(err)
 	return stored
 }

@@ -27,7 +27,15 @@ type View struct {
 	skippedOrderCount int
 	// skippedOrderLimit, unless 0, is the skippedOrderCount at which the running search ends without an error.
 	skippedOrderLimit int
+	// readBytes is the work of the reads so far, in which an entry counts for at least recordBytes.
+	readBytes int
 }
+
+// recordBytes of a large entry, or candlesPerRecord candles, take as long to read and decode as one small entry.
+const recordBytes, candlesPerRecord = 128, 8
+
+// CountReadRecords returns the work of the view's reads so far, in small records.
+func (v *View) CountReadRecords() int { return v.readBytes / recordBytes }
 
 // Read calls read with a view that is valid until it returns. If Read fails, whatever read found
 // must be discarded.

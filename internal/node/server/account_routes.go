@@ -77,7 +77,7 @@ func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[a
 	if input.Status == api.OrderOpen {
 		return s.listOpenOrders(ctx, input, market)
 	}
-	return readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[api.Order], error) {
+	return readHistoryPage(ctx, s, &input.PageInput, func(r *historyReader) (api.Page[api.Order], error) {
 		r.chargeSearchesTo(ctx)
 		page := r.view.ListClosedOrders(input.Address, market, input.buildQuery(r.view, history.ClassOrders))
 		items := render.MapList(page.Records, func(order history.Order) api.Order { return r.renderOrder(order, input.DetailsInput) })
@@ -110,7 +110,7 @@ func (s *Server) listOpenOrders(ctx context.Context, input *ordersInput, market 
 		page.Items = render.MapList(orders, s.newRenderer(asOf).RenderOpenOrder)
 		return page, err
 	}
-	return readHistory(s, asOf.Height, func(r *historyReader) (api.Page[api.Order], error) {
+	return readHistory(ctx, s, asOf.Height, func(r *historyReader) (api.Page[api.Order], error) {
 		if r.asOf.BlockHash != asOf.BlockHash {
 			return page, newBehindError(asOf.Height, r.asOf.Height)
 		}
@@ -129,12 +129,12 @@ type fillsInput struct {
 	Market string `query:"market" doc:"Only this market. A page may then be short without being the last."`
 }
 
-func (s *Server) listFills(_ context.Context, input *fillsInput) (api.Page[api.Fill], error) {
+func (s *Server) listFills(ctx context.Context, input *fillsInput) (api.Page[api.Fill], error) {
 	market, err := s.parseMarketFilter(input.Market)
 	if err != nil {
 		return api.Page[api.Fill]{}, err
 	}
-	return listHistory(s, &input.ListInput, history.ClassTrades, render.Renderer.RenderFill,
+	return listHistory(ctx, s, &input.ListInput, history.ClassTrades, render.Renderer.RenderFill,
 		func(view *history.View, query history.PageQuery) history.Page[history.Fill] {
 			return view.ListFills(input.Address, market, query)
 		})
@@ -145,22 +145,22 @@ type accountPageInput struct {
 	AddressInput
 }
 
-func (s *Server) listDeposits(_ context.Context, input *accountPageInput) (api.Page[api.Deposit], error) {
-	return listHistory(s, &input.ListInput, history.ClassFunds, render.Renderer.RenderDeposit,
+func (s *Server) listDeposits(ctx context.Context, input *accountPageInput) (api.Page[api.Deposit], error) {
+	return listHistory(ctx, s, &input.ListInput, history.ClassFunds, render.Renderer.RenderDeposit,
 		func(view *history.View, query history.PageQuery) history.Page[history.Deposit] {
 			return view.ListDeposits(input.Address, query)
 		})
 }
 
-func (s *Server) listTransfers(_ context.Context, input *accountPageInput) (api.Page[api.TokenTransfer], error) {
-	return listHistory(s, &input.ListInput, history.ClassFunds, render.Renderer.RenderTokenTransfer,
+func (s *Server) listTransfers(ctx context.Context, input *accountPageInput) (api.Page[api.TokenTransfer], error) {
+	return listHistory(ctx, s, &input.ListInput, history.ClassFunds, render.Renderer.RenderTokenTransfer,
 		func(view *history.View, query history.PageQuery) history.Page[history.TokenTransfer] {
 			return view.ListTokenTransfers(input.Address, query)
 		})
 }
 
-func (s *Server) listRejections(_ context.Context, input *accountPageInput) (api.Page[api.Rejection], error) {
-	return listHistory(s, &input.ListInput, history.ClassOrders, render.Renderer.RenderRejection,
+func (s *Server) listRejections(ctx context.Context, input *accountPageInput) (api.Page[api.Rejection], error) {
+	return listHistory(ctx, s, &input.ListInput, history.ClassOrders, render.Renderer.RenderRejection,
 		func(view *history.View, query history.PageQuery) history.Page[history.Rejection] {
 			return view.ListRejections(input.Address, query)
 		})
@@ -172,8 +172,8 @@ type payoutsInput struct {
 	Role string `query:"role" default:"owner" enum:"owner,recipient" doc:"Recipient lists what other accounts withdrew to the address."`
 }
 
-func (s *Server) listPayouts(_ context.Context, input *payoutsInput) (api.Page[api.Payout], error) {
-	return readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[api.Payout], error) {
+func (s *Server) listPayouts(ctx context.Context, input *payoutsInput) (api.Page[api.Payout], error) {
+	return readHistoryPage(ctx, s, &input.PageInput, func(r *historyReader) (api.Page[api.Payout], error) {
 		list := r.view.ListQueuedPayouts
 		if input.Role == "recipient" {
 			list = r.view.ListReceivedPayouts

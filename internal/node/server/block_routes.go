@@ -23,8 +23,8 @@ func (s *Server) registerBlockRoutes() {
 		operation{fromHistory, "GET /v1/attestations", "list-attestations", "This node's signed state hashes, oldest first"})
 }
 
-func (s *Server) listBlocks(_ context.Context, input *ListInput) (api.Page[api.Block], error) {
-	return listHistory(s, input, history.ClassBlocks, render.Renderer.RenderBlock, (*history.View).ListBlocks)
+func (s *Server) listBlocks(ctx context.Context, input *ListInput) (api.Page[api.Block], error) {
+	return listHistory(ctx, s, input, history.ClassBlocks, render.Renderer.RenderBlock, (*history.View).ListBlocks)
 }
 
 type blockInput struct {
@@ -39,7 +39,7 @@ func (s *Server) getBlock(ctx context.Context, input *blockInput) (block api.Blo
 		return s.getStartBlock()
 	}
 	err = s.runOnWorker(ctx, s.workers, func(context.Context) error {
-		block, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.Block, error) { return r.findBlock(input.Height) })
+		block, err = readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.Block, error) { return r.findBlock(input.Height) })
 		return err
 	})
 	return block, err
@@ -100,9 +100,9 @@ type attestationsInput struct {
 
 func (a *attestationsInput) getExtraCost() int { return a.Limit / signaturesPerCost }
 
-func (s *Server) listAttestations(_ context.Context, input *attestationsInput) (api.Page[protocol.Attestation], error) {
+func (s *Server) listAttestations(ctx context.Context, input *attestationsInput) (api.Page[protocol.Attestation], error) {
 	var blocks []history.Block
-	page, err := readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[protocol.Attestation], error) {
+	page, err := readHistoryPage(ctx, s, &input.PageInput, func(r *historyReader) (api.Page[protocol.Attestation], error) {
 		found := r.view.ListBlocks(history.PageQuery{
 			From:   history.Position{Height: max(input.FromHeight, input.Cursor.key)},
 			Before: history.Position{Height: r.asOf.FinalHeight + 1}, IsAscending: true, CountMax: input.Limit,

@@ -76,12 +76,12 @@ func (i *coinGeckoBookInput) getDepthPerSide() int {
 }
 func (i *coinGeckoBookInput) getExtraCost() int { return i.getDepthPerSide() / itemsPerCost }
 
-func (s *Server) getCoinGeckoBook(_ context.Context, input *coinGeckoBookInput) (api.CoinGeckoBook, error) {
+func (s *Server) getCoinGeckoBook(ctx context.Context, input *coinGeckoBookInput) (api.CoinGeckoBook, error) {
 	market, err := s.parseMarket(input.TickerID)
 	if err != nil {
 		return api.CoinGeckoBook{}, err
 	}
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.CoinGeckoBook, error) {
+	return readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.CoinGeckoBook, error) {
 		var depth render.Depth
 		r.readState(func(state *exchange.State) { depth = render.CopyDepth(state, market, input.getDepthPerSide()) })
 		return api.CoinGeckoBook{
@@ -115,7 +115,7 @@ func (s *Server) listCoinGeckoTrades(ctx context.Context, input *coinGeckoTrades
 	if err != nil {
 		return api.CoinGeckoTrades{}, err
 	}
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.CoinGeckoTrades, error) {
+	return readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.CoinGeckoTrades, error) {
 		records, err := input.findTrades(r, getClient(ctx), market, tradesPageCountMax)
 		if err != nil {
 			return api.CoinGeckoTrades{}, err

@@ -124,10 +124,10 @@ func TestBackfillingNodeMarksItsValues(t *testing.T) {
 	n.startServer()
 	n.publishBlock()
 	require.Equal(t, true, getJSON[api.PortfolioResponse](n, "/v1/accounts/%s/portfolio", buyer).History != nil)
-	overview, _, err := n.server.readOverview(replaytest.KALCoin)
+	overview, _, err := n.server.readOverview(newClientContext(t, testClientKey), replaytest.KALCoin)
 	require.NoError(t, err)
 	require.Equal(t, true, overview.Overview.History != nil)
-	require.Equal(t, true, require.Value(n.server.readEarlierCandles(replaytest.KALCoin, history.Minute)).Content.Coverage != nil)
+	require.Equal(t, true, require.Value(n.server.readEarlierCandles(newClientContext(t, testClientKey), replaytest.KALCoin, history.Minute)).Content.Coverage != nil)
 }
 
 func TestReplayedStatementRespectsMinHeight(t *testing.T) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -147,8 +148,8 @@ func (s *Server) checkStateCursor(cursor Cursor, asOf api.AsOf) error {
 }
 
 // readHistoryPage is readHistory for a list of history records, on a chain that has the block of input.Cursor.
-func readHistoryPage[T any](s *Server, input *PageInput, read func(*historyReader) (api.Page[T], error)) (api.Page[T], error) {
-	return readHistorySince(s, input.startStatus, input.MinHeight, func(r *historyReader) (api.Page[T], error) {
+func readHistoryPage[T any](ctx context.Context, s *Server, input *PageInput, read func(*historyReader) (api.Page[T], error)) (api.Page[T], error) {
+	return readHistorySince(ctx, s, input.startStatus, input.MinHeight, func(r *historyReader) (api.Page[T], error) {
 		if err := r.checkCursor(input.Cursor, input.Cursor.key); err != nil {
 			return api.Page[T]{}, err
 		}

@@ -58,8 +58,8 @@ type limitSamplesInput struct {
 	Step uint64 `query:"step" default:"1" minimum:"1" maximum:"1000000" doc:"The blocks between samples."`
 }
 
-func (s *Server) listLimitSamples(_ context.Context, input *limitSamplesInput) (api.Page[api.LimitSample], error) {
-	return listHistory(s, &input.ListInput, history.ClassBlocks, render.Renderer.RenderLimitSample,
+func (s *Server) listLimitSamples(ctx context.Context, input *limitSamplesInput) (api.Page[api.LimitSample], error) {
+	return listHistory(ctx, s, &input.ListInput, history.ClassBlocks, render.Renderer.RenderLimitSample,
 		func(view *history.View, query history.PageQuery) history.Page[history.Block] {
 			return view.SampleBlocks(input.Step, query)
 		})
@@ -72,8 +72,8 @@ type queueInput struct {
 
 func (q *queueInput) getExtraCost() int { return q.Limit / itemsPerCost }
 
-func (s *Server) getQueue(_ context.Context, input *queueInput) (api.Queue, error) {
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.Queue, error) {
+func (s *Server) getQueue(ctx context.Context, input *queueInput) (api.Queue, error) {
+	return readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.Queue, error) {
 		var stats payout.Stats
 		var batches []*payout.Batch
 		var locations []payout.Location

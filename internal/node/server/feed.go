@@ -26,6 +26,8 @@ const (
 	// the next block or massRefundDelay, which leaves every core to the signature exchange.
 	massRefundBatchCount = 8
 	massRefundDelay      = time.Second
+	// feedWaitTimeout bounds one call of waitForFeed.
+	feedWaitTimeout = time.Second
 )
 
 // PublishBlock must follow each block that the node applies, in order. It never blocks.
@@ -96,5 +98,22 @@ func (s *Server) indexBlocks(ctx context.Context) {
 			s.hub.PublishRecords(extraction.Records, func(visit func(ledger.Address)) { visitParties(extraction, visit) }, indexed)
 		})
 		s.history.IndexBlock(extract)
+	}
+}
+
+// waitForFeed implements stream.Hub.WaitForFeed. Otherwise large updates could take the processor time that keeps the replay
+// current, and a node that is behind neither indexes nor publishes a block.
+func (s *Server) waitForFeed() {
+	ctx, cancel := context.WithTimeout(s.lifetime, feedWaitTimeout)
+	defer cancel()
+	for s.options.Gate.Wait(ctx) == nil {
+		head, replaced := s.history.GetHead()
+		if head.Height >= s.hub.GetNodeHeight() {
+			return
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+		}
 	}
 }

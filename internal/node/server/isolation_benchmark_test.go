@@ -156,7 +156,7 @@ func (n *isolationNode) measureLatencies(c isolationCase, blockCount int, load f
 				p.startRequest(probeRead, "/v1/accounts/"+owner.String()+[]string{"/balances", "/deposits?limit=10"}[step%2], nil)
 			}
 			if isMeasured && step == readsPerBlock-2 && index%2 == 0 {
-				p.startRequest(probeStatement, "/v1/accounts/"+replaytest.TraderAddress(pendingTrader).String()+"/statement", nil)
+				p.startRequest(probeStatement, "/v1/accounts/"+replaytest.TraderAddress(statementTrader).String()+"/statement", nil)
 			}
 			if isMeasured && step == readsPerBlock/2 {
 				request := api.SubmissionRequest{Transactions: [][]byte{n.signOperations(probeTrader, newWithdrawal(0)).Encode()}, Until: api.StagePaid}
@@ -209,6 +209,7 @@ func BenchmarkIsolation(b *testing.B) {
 			client := n.newClient(fmt.Sprint("10.0.0.", index))
 			defer client.http.CloseIdleConnections()
 			loaded := n.measureLatencies(c, blockCount, func(ctx context.Context) { c.run(ctx, client) })
+			n.drainMempool()
 			if detail := client.invalidRequest.Load(); detail != nil || client.servedCount.Load() == 0 {
 				b.Errorf("the case is invalid: %d requests were served, and the last refusal is %s", client.servedCount.Load(), require.Value(json.Marshal(detail)))
 			}
@@ -219,7 +220,7 @@ func BenchmarkIsolation(b *testing.B) {
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(ratioMax, "times-idle")
-			if b.Logf("%s: %.1f times idle: %s", c.name, ratioMax, summary); ratioMax > 2 {
+			if b.Logf("%s: %.1f times idle: %s", c.name, ratioMax, summary); ratioMax > 2 && !strings.HasSuffix(c.name, includedSuffix) {
 				b.Fail()
 			}
 		})

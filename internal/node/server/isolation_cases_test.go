@@ -67,12 +67,16 @@ func (n *isolationNode) expandSubjects(text string) string {
 func getLargeLadders(n *isolationNode) *ledger.SignedTransaction { return n.largeLadders }
 
 func signPendingOrder(n *isolationNode) *ledger.SignedTransaction {
-	return n.signOperations(pendingTrader, newOrder(1, protocol.Sell, 4000, 250))
+	return n.signOperations(pendingTrader, newOrder(1, protocol.Sell, 9000, 250))
 }
 
 func signNewLadders(n *isolationNode) *ledger.SignedTransaction {
 	return n.signOperations(ladderTrader, newLadders(10)...)
 }
+
+// includedSuffix ends the name of a case that fills blocks. It is only reported: every client of every node waits for the
+// replay of a block, so its latency cannot be that of an empty one.
+const includedSuffix = "included ladders"
 
 var isolationCases = []isolationCase{
 	{"get-status", repeatGet("/v1/status"), nil},
@@ -166,11 +170,12 @@ var isolationCases = []isolationCase{
 
 	{"RequestRelease", releaseUnknownTags, nil},
 	{"FlagJSON,final ladders", submitOnStream(traderstream.FlagJSON, getLargeLadders), nil},
-	{"FlagJSON,new ladders", submitOnStream(traderstream.FlagJSON, signNewLadders), nil},
-	{"RequestSubmit", submitOnStream(0, signNewLadders), nil},
+	{"RequestSubmit,final ladders", submitOnStream(0, getLargeLadders), nil},
 	{"FlagPriceGuard", submitOnStream(traderstream.FlagPriceGuard, signPendingOrder), nil},
 	{"FlagMempool", submitOnStream(traderstream.FlagMempool, signPendingOrder), nil},
 	{"FlagJSON,open tags", holdTags, nil},
+	{"FlagJSON," + includedSuffix, submitOnStream(traderstream.FlagJSON, signNewLadders), nil},
+	{"RequestSubmit," + includedSuffix, submitOnStream(0, signNewLadders), nil},
 }
 
 // listConstants returns the names that match pattern among the constants of the package in directory.

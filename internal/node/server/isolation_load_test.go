@@ -235,7 +235,9 @@ const unlimitedRate = 200 * traderstream.RequestsMax
 
 func submitOnStream(flags traderstream.SubmitFlags, sign func(*isolationNode) *ledger.SignedTransaction) loadFunction {
 	return func(ctx context.Context, c *isolationClient) {
-		c.runTraderStream(ctx, unlimitedRate, func(tag uint64) traderstream.Request { return newSubmitRequest(tag, flags, sign(c.isolationNode).Encode()) })
+		c.runTraderStream(ctx, unlimitedRate, func(tag uint64) traderstream.Request {
+			return newSubmitRequest(tag, flags, sign(c.isolationNode).Encode())
+		})
 	}
 }
 

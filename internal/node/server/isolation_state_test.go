@@ -42,8 +42,10 @@ const (
 	ladderTrader
 	// fundsTrader has full pages of deposits, withdrawals, transfers and rejections.
 	fundsTrader
-	// pendingTrader's transactions stay in the mempool.
+	// pendingTrader's transactions stay in the mempool until drainMempool.
 	pendingTrader
+	// statementTrader has a short statement.
+	statementTrader
 	issuerTrader
 	isolationTraderCount
 )
@@ -60,8 +62,9 @@ const (
 // isolationLedger is a ledger without rules that answers in constant time.
 type isolationLedger struct {
 	*archiveLedger
-	mutex   sync.Mutex
-	mempool []ledger.IncludedTransaction
+	mutex sync.Mutex
+	// withheld has the transactions of pendingTrader.
+	mempool, withheld []ledger.IncludedTransaction
 	// heights is 0 for a pending transaction.
 	heights map[ledger.Hash]uint64
 	head    ledger.BlockRef
@@ -72,10 +75,15 @@ func (l *isolationLedger) SubmitTransactions(_ context.Context, transactions ...
 	defer l.mutex.Unlock()
 	for _, signed := range transactions {
 		result := ledger.SubmitResult{Code: ledger.SubmitAccepted}
-		if height, isKnown := l.heights[signed.ComputeID()]; height != 0 {
+		id := signed.ComputeID()
+		switch height, isKnown := l.heights[id]; {
+		case height != 0:
 			result.Code = ledger.SubmitSequenceConsumed
-		} else if l.heights[signed.ComputeID()] = 0; !isKnown && signed.Transaction.Sender != replaytest.TraderAddress(pendingTrader) {
-			l.mempool = append(l.mempool, includeSigned(signed))
+		case isKnown:
+		case signed.Transaction.Sender == replaytest.TraderAddress(pendingTrader):
+			l.heights[id], l.withheld = 0, append(l.withheld, includeSigned(signed))
+		default:
+			l.heights[id], l.mempool = 0, append(l.mempool, includeSigned(signed))
 		}
 		results = append(results, result)
 	}
@@ -210,6 +218,24 @@ func (n *isolationNode) produceBlock(transactions ...ledger.IncludedTransaction)
 	return block
 }
 
+// drainMempool makes every submitted transaction final, so that one case leaves no work to the next.
+func (n *isolationNode) drainMempool() {
+	for emptyCount := 0; emptyCount <= 2*ledger.FinalityDepth; emptyCount++ {
+		n.base.mutex.Lock()
+		if n.base.mempool, n.base.withheld = append(n.base.mempool, n.base.withheld...), nil; len(n.base.mempool) > 0 {
+			emptyCount = 0
+		}
+		n.base.mutex.Unlock()
+		n.waitForIndex(n.produceBlock().Height)
+	}
+}
+
+func (n *isolationNode) waitForIndex(height uint64) {
+	for head, replaced := n.server.history.GetHead(); head.Height < height; head, replaced = n.server.history.GetHead() {
+		<-replaced
+	}
+}
+
 // addBlock waits for the history, and fails unless the block rejects exactly rejectionCount operations.
 func (n *isolationNode) addBlock(rejectionCount int, transactions ...ledger.IncludedTransaction) {
 	n.t.Helper()
@@ -217,9 +243,7 @@ func (n *isolationNode) addBlock(rejectionCount int, transactions ...ledger.Incl
 	if failures := block.Outcomes.Failures; len(failures) != rejectionCount {
 		n.t.Fatalf("block %d rejects %d operations, expected %d: %v", block.Height, len(failures), rejectionCount, failures[:min(3, len(failures))])
 	}
-	for head, replaced := n.server.history.GetHead(); head.Height < block.Height; head, replaced = n.server.history.GetHead() {
-		<-replaced
-	}
+	n.waitForIndex(block.Height)
 }
 
 // signOperations returns the next transaction of trader's signedLane.

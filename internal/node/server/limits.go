@@ -68,13 +68,17 @@ type clientLimits struct {
 }
 
 // clientRate is a rate limit on each client.
-type clientRate struct{ single, shared *httpserve.RateLimiter }
+type clientRate struct {
+	single, shared *httpserve.RateLimiter
+	// burst is that of single.
+	burst int
+}
 
 func newClientRate(perSecond, burstMin int) clientRate {
 	newLimiter := func(perSecond int) *httpserve.RateLimiter {
 		return httpserve.NewRateLimiter(float64(perSecond), max(burstSeconds*perSecond, burstMin))
 	}
-	return clientRate{single: newLimiter(perSecond), shared: newLimiter(perSecond * sharedAddressFactor)}
+	return clientRate{single: newLimiter(perSecond), shared: newLimiter(perSecond * sharedAddressFactor), burst: max(burstSeconds*perSecond, burstMin)}
 }
 
 func (r clientRate) tryCharge(sender client, cost int) bool {
@@ -142,6 +146,12 @@ func (l *clientLimits) chargeClient(sender client, cost int) error {
 		return sender.newRateLimitError("exceeded its request rate; retry after the time in Retry-After")
 	}
 	return nil
+}
+
+// chargeOutcomes reports whether sender may get outcomeCount more outcomes of its waits. At a low rate, a transaction of
+// ladders can exceed the burst, and then takes all of it.
+func (l *clientLimits) chargeOutcomes(sender client, outcomeCount int) bool {
+	return l.waitOutcomeRate.tryCharge(sender, min(outcomeCount, l.waitOutcomeRate.burst))
 }
 
 func (c client) scaleLimit(limit int) int {

@@ -16,6 +16,9 @@ import (
 // outcomesPerCost prices the operations of a transaction, each of which takes a search.
 const outcomesPerCost = 10
 
+// recordsPerOutcome is the work of rendering the outcome of an operation.
+const recordsPerOutcome = 4
+
 func (s *Server) registerLookupRoutes() {
 	const tag = "Where is my money?"
 	registerOperation(s, tag, s.getTransaction,
@@ -81,7 +84,7 @@ func (s *Server) getOrder(ctx context.Context, input *orderInput) (lookup api.Or
 }
 
 func (s *Server) getOrderFromHistory(ctx context.Context, input *orderInput) (api.OrderLookup, error) {
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
+	return readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.OrderLookup, error) {
 		lookup := api.OrderLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassOrders)}}
 		r.chargeSearchesTo(ctx)
 		order, found := r.findLastOrder(input.Address, input.ID)
@@ -104,8 +107,8 @@ type payoutInput struct {
 	ID protocol.PayoutID `path:"id"`
 }
 
-func (s *Server) getPayout(_ context.Context, input *payoutInput) (api.PayoutLookup, error) {
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.PayoutLookup, error) {
+func (s *Server) getPayout(ctx context.Context, input *payoutInput) (api.PayoutLookup, error) {
+	return readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.PayoutLookup, error) {
 		lookup := api.PayoutLookup{Lookup: api.Lookup{AsOf: r.asOf, History: r.view.GetCoverage(history.ClassFunds)}}
 		found := r.findPayout(input.ID)
 		if found == nil {
@@ -150,7 +153,7 @@ func (s *Server) getTransaction(ctx context.Context, input *transactionInput) (a
 // readTransaction is findTransaction on a worker.
 func (s *Server) readTransaction(ctx context.Context, input *transactionInput) (lookup api.TransactionLookup, err error) {
 	err = s.runOnWorker(ctx, s.lookupWorkers, func(ctx context.Context) error {
-		lookup, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
+		lookup, err = readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
 			r.chargeSearchesTo(ctx)
 			return r.findTransaction(getClient(ctx), input.ID, input.PayoutID)
 		})
@@ -183,6 +186,7 @@ func (r *historyReader) findTransaction(sender client, id ledger.Hash, payoutID 
 	if err := r.server.limits.chargeClient(sender, len(transaction.Operations)/outcomesPerCost); err != nil {
 		return lookup, err
 	}
+	r.renderedCount += transaction.CountOutcomes() * recordsPerOutcome
 	resolveUsage := r.server.newUsageResolver(func() ledger.Address { return r.server.findIntendedAccount(r.view, transaction.Sender) })
 	r.RenderTransaction(&lookup, &transaction, resolveUsage, func(index int, account ledger.Address) (*api.Order, *api.Payout) {
 		return r.resolveEffect(id, &transaction, transaction.Operations[index], account)

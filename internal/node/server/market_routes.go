@@ -40,12 +40,12 @@ type tradesInput struct {
 	MarketInput
 }
 
-func (s *Server) listTrades(_ context.Context, input *tradesInput) (api.Page[api.Trade], error) {
+func (s *Server) listTrades(ctx context.Context, input *tradesInput) (api.Page[api.Trade], error) {
 	market, err := s.parseMarket(input.Market)
 	if err != nil {
 		return api.Page[api.Trade]{}, err
 	}
-	return listHistory(s, &input.ListInput, history.ClassTrades, render.Renderer.RenderTrade,
+	return listHistory(ctx, s, &input.ListInput, history.ClassTrades, render.Renderer.RenderTrade,
 		func(view *history.View, query history.PageQuery) history.Page[history.Trade] {
 			return view.ListTrades(market, query, nil)
 		})
@@ -57,7 +57,7 @@ type candlesInput struct {
 	Interval string `query:"interval" default:"1m" enum:"1m,5m,15m,1h,4h,1d"`
 }
 
-func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[api.Candle], error) {
+func (s *Server) listCandles(ctx context.Context, input *candlesInput) (api.Page[api.Candle], error) {
 	market, err := s.parseMarket(input.Market)
 	if err != nil {
 		return api.Page[api.Candle]{}, err
@@ -71,7 +71,7 @@ func (s *Server) listCandles(_ context.Context, input *candlesInput) (api.Page[a
 	} else if input.Cursor.isSet {
 		query.BeforeMs = min(query.BeforeMs, input.Cursor.key+1)
 	}
-	return readHistorySince(s, input.startStatus, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
+	return readHistorySince(ctx, s, input.startStatus, input.MinHeight, func(r *historyReader) (api.Page[api.Candle], error) {
 		if err := r.checkCursor(input.Cursor, uint64(input.Cursor.index)); err != nil {
 			return api.Page[api.Candle]{}, err
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/node/server/render"
 )
 
 // What a request takes from its client's rate limit. A list costs one more for every itemsPerCost
@@ -174,14 +173,14 @@ func (s *Server) runOnWorker(ctx context.Context, workers *workerPool, work func
 	if err := s.shedRequest(ctx, true); err != nil {
 		return err
 	}
-	queueTimeout := s.options.waitTimeout / workerTimeoutDivisor
-	queueCtx, cancel := context.WithTimeout(ctx, queueTimeout)
+	queueCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout/workerTimeoutDivisor)
 	defer cancel()
-	if !workers.acquireWorker(queueCtx, getClient(ctx).key) {
-		return render.NewError(api.CodeOverloaded, "no worker became free within %s; retry or use another node", queueTimeout)
+	acquired, err := s.work.acquireWorker(queueCtx, workers)
+	if err != nil {
+		return err
 	}
-	defer workers.releaseWorker()
-	if workers == s.workers {
+	defer acquired.releaseWorker()
+	if workers != s.lookupWorkers {
 		if err := s.admitCostlyRead(queueCtx); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ func newAmendment(id, price uint64) protocol.ReplaceOrder {
 // readDetails returns the details of seller's order 1, and the number of records that they took.
 func (n *steppedNode) readDetails() (order api.Order, recordCount int) {
 	synctest.Wait()
-	order = require.Value(readHistory(n.server, 0, func(r *historyReader) (api.Order, error) {
+	order = require.Value(readHistory(newClientContext(n.t, testClientKey), n.server, 0, func(r *historyReader) (api.Order, error) {
 		found, _ := r.findLastOrder(seller, 1)
 		rendered := r.renderOrder(found, DetailsInput{Details: true})
 		recordCount = r.detailFillCount
@@ -113,7 +113,7 @@ func TestOrderBeyondTheBoundOfItsResponseKeepsItsLastFill(t *testing.T) {
 		bid := newOrder(1, protocol.Buy, 4_000, 1_000)
 		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 90_000, ""), n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 5_000)), n.NewOperations(buyer, bid, bid))
 		synctest.Wait()
-		require.Value(readHistory(n.server, 0, func(r *historyReader) (api.Order, error) {
+		require.Value(readHistory(newClientContext(n.t, testClientKey), n.server, 0, func(r *historyReader) (api.Order, error) {
 			found, _ := r.findLastOrder(seller, 1)
 			r.detailFillCount = detailFillsMax
 			order := r.renderOrder(found, DetailsInput{Details: true})

@@ -131,7 +131,7 @@ func (s *Server) completeFromPast(ctx context.Context, input *transactionInput, 
 	}
 	err = s.runOnWorker(ctx, s.lookupWorkers, func(ctx context.Context) (err error) {
 		readErr := window.Read(func(past *history.View) {
-			*lookup, err = readHistory(s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
+			*lookup, err = readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.TransactionLookup, error) {
 				r.past = past
 				return r.findTransaction(getClient(ctx), input.ID, input.PayoutID)
 			})

@@ -32,7 +32,7 @@ type portfolioInput struct {
 func (*portfolioInput) getExtraCost() int { return costResume - costHistory }
 
 func (s *Server) getPortfolio(ctx context.Context, input *portfolioInput) (api.PortfolioResponse, error) {
-	return readHistory(s, input.MinHeight, func(r *historyReader) (api.PortfolioResponse, error) {
+	return readHistory(ctx, s, input.MinHeight, func(r *historyReader) (api.PortfolioResponse, error) {
 		r.chargeSearchesTo(ctx)
 		return api.PortfolioResponse{AsOf: r.asOf, Portfolio: r.readPortfolio(input.Address, new(closureCache))}, nil
 	})

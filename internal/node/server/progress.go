@@ -39,7 +39,7 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 		}
 		return s.findQueuedProgress(ctx, current)
 	}
-	if count := s.gateway.Outcomes.CountOperations(current.id); count > 0 && !s.limits.waitOutcomeRate.tryCharge(getClient(ctx), count) {
+	if count := s.gateway.Outcomes.CountOperations(current.id); count > 0 && !s.limits.chargeOutcomes(getClient(ctx), count) {
 		return postponeOutcome(current), nil
 	}
 	if outcome, found := s.gateway.Outcomes.Find(current.id); found {

@@ -81,6 +81,8 @@ type historyReader struct {
 	stateErr error
 	// detailFillCount counts the records that the details of orders have read.
 	detailFillCount int
+	// renderedCount counts the records that the response lists without reading each, such as the quotes of a ladder.
+	renderedCount int
 	// charge, unless nil, bills the request's client for a search. rateErr is its first error.
 	charge  func(cost int) error
 	rateErr error
@@ -115,14 +117,14 @@ func (r *historyReader) listViews() []*history.View {
 }
 
 // readHistory calls read once the history has reached minHeight and the node's head, so that it
-// never answers from before a height that /v1/status has already reported.
-func readHistory[T any](s *Server, minHeight uint64, read func(*historyReader) (T, error)) (T, error) {
-	return readHistorySince(s, nil, minHeight, read)
+// never answers from before a height that /v1/status has already reported. It charges the client of ctx for the records that it reads.
+func readHistory[T any](ctx context.Context, s *Server, minHeight uint64, read func(*historyReader) (T, error)) (T, error) {
+	return readHistorySince(ctx, s, nil, minHeight, read)
 }
 
 // readHistorySince is readHistory for a read that needs no state, with the head of startStatus unless that is nil. A history
 // that stays one block behind never reaches the current head, but does reach the one at which a request started.
-func readHistorySince[T any](s *Server, startStatus *NodeStatus, minHeight uint64, read func(*historyReader) (T, error)) (result T, err error) {
+func readHistorySince[T any](ctx context.Context, s *Server, startStatus *NodeStatus, minHeight uint64, read func(*historyReader) (T, error)) (result T, err error) {
 	status, err := s.getServingStatus()
 	if err != nil {
 		return result, err
@@ -141,6 +143,7 @@ func readHistorySince[T any](s *Server, startStatus *NodeStatus, minHeight uint6
 		}
 		reader := &historyReader{Renderer: s.newRenderer(asOf), view: view, asOf: asOf, server: s}
 		result, err = read(reader)
+		s.work.chargeWork(getClient(ctx), view.CountReadRecords()+reader.renderedCount)
 		err, rateErr = cmp.Or(reader.stateErr, err), reader.rateErr
 	})
 	if rateErr != nil {
@@ -185,10 +188,10 @@ func newHistoryPage[T any](r *historyReader, class history.Class, items []T, nex
 
 // listHistory answers with one page of records of class.
 func listHistory[T, R any](
-	s *Server, input *ListInput, class history.Class, convert func(render.Renderer, T) R,
+	ctx context.Context, s *Server, input *ListInput, class history.Class, convert func(render.Renderer, T) R,
 	list func(*history.View, history.PageQuery) history.Page[T],
 ) (api.Page[R], error) {
-	return readHistoryPage(s, &input.PageInput, func(r *historyReader) (api.Page[R], error) {
+	return readHistoryPage(ctx, s, &input.PageInput, func(r *historyReader) (api.Page[R], error) {
 		page := list(r.view, input.buildQuery(r.view, class))
 		items := render.MapList(page.Records, func(record T) R { return convert(r.Renderer, record) })
 		return newHistoryPage(r, class, items, page.Next), nil

@@ -70,6 +70,7 @@ func (r *receiptSearch) findParts(ctx context.Context) error {
 	err = r.runOnWorker(ctx, r.lookupWorkers, func(ctx context.Context) error {
 		if source.Read(func(view *history.View) {
 			r.searchedFinalHeight, paymentErr, outcomeErr = view.FinalHeight(), r.findPayment(view), r.findOutcomes(ctx, view)
+			r.work.chargeWork(getClient(ctx), view.CountReadRecords())
 		}) != nil {
 			r.payment, r.evmPayment, r.outcomes = nil, nil, nil
 			return render.NewError(api.CodeHistoryUnavailable, "this node cannot read its history; retry or use another node")

@@ -127,6 +127,7 @@ type Server struct {
 	// workers bounds the costly reads that run at once. Lookups of transactions have lookupWorkers, so that
 	// readers of lists do not delay a confirmation.
 	workers, lookupWorkers *workerPool
+	work                   *workMeter
 
 	// lifetime ends when Run returns.
 	lifetime    context.Context
@@ -175,6 +176,7 @@ func New(options Options) (*Server, error) {
 		mux:              http.NewServeMux(),
 		workers:          newWorkerPool(workerCount),
 		lookupWorkers:    newWorkerPool(workerCount),
+		work:             newWorkMeter(cmp.Or(options.RequestsPerSecondMax, DefaultRequestsPerSecondMax), max(1, workerCount/2)),
 		ledgerProxy:      newLedgerProxy(options.IsGateway, options.Logger),
 	}
 	s.gateway = gateway.New(options.Genesis, options.Ledger, s.findFinalHeight, options.Logger)
@@ -200,7 +202,7 @@ func New(options Options) (*Server, error) {
 	s.hub = stream.NewHub(options.Genesis, s.readDepth, func(parentHeight, lastHeight uint64, handle func(*history.Records)) {
 		panics.CatchAndLog(options.Logger, "restore stream updates", func() { s.replayRecords(parentHeight, lastHeight, handle) })
 	})
-	s.hub.LacksTrading = options.OmitsTradingHistory
+	s.hub.LacksTrading, s.hub.WaitForFeed = options.OmitsTradingHistory, s.waitForFeed
 	s.history = history.New(history.Options{
 		Directory: options.HistoryDirectory, BytesMax: options.HistoryBytesMax, OmitsTrading: options.OmitsTradingHistory, Genesis: options.Genesis,
 		LoadChain: s.loadBackfillChain, FollowBlocks: options.Ledger.FollowBlocks, IsOtherReplayRunning: options.IsVerifyingSnapshot,

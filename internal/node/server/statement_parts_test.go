@@ -16,7 +16,7 @@ import (
 func TestOnlyOnePartOfAStatementHasALargeState(t *testing.T) {
 	n := startArchivedNetwork(t)
 	server, chain := n.complete.server, require.Value(replay.New(n.complete.Genesis))
-	part := require.Value(readHistory(server, 0, (&statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}).resolvePeriod))
+	part := require.Value(readHistory(newClientContext(t, testClientKey), server, 0, (&statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}).resolvePeriod))
 	// The withdrawal of block oldHeight makes the state large.
 	lock := largeStateLock{semaphore.NewWeighted(1), chain.State().CountRecords()}
 	var wasHeld []bool

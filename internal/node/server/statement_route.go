@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
@@ -36,10 +36,12 @@ const (
 	replayQueueLengthMax = 256
 )
 
-// statements bounds the work on statements. However many clients ask, a node reads one from its history and
-// replays one, and both wait for settlement.
+// statements bounds the work on statements. However many clients ask, a node reads one from its history, and another for
+// a costly client, and replays one. All wait for settlement.
 type statements struct {
-	reading   *semaphore.Weighted
+	reading *workerPool
+	// meter is not that of other reads, so that a long statement delays none of them.
+	meter     *workMeter
 	downloads *httpserve.Budget
 
 	mutex sync.Mutex
@@ -98,7 +100,10 @@ type statementInput struct {
 }
 
 func (s *Server) registerStatementRoute(tag string) {
-	work := &statements{reading: semaphore.NewWeighted(1), downloads: httpserve.NewBudget(statementBytesMax)}
+	work := &statements{
+		reading: newWorkerPool(1), meter: newWorkMeter(cmp.Or(s.options.RequestsPerSecondMax, DefaultRequestsPerSecondMax), 1),
+		downloads: httpserve.NewBudget(statementBytesMax),
+	}
 	description := describeOperation[api.StatementProgress](s, tag, operation{
 		pattern: "GET /v1/accounts/{address}/statement", id: "get-statement", summary: "Every change of the balances in a period, as CSV",
 	})
@@ -135,8 +140,8 @@ func (s *Server) serveStatement(ctx context.Context, writer http.ResponseWriter,
 		return render.NewError(api.CodeHistoryUnavailable, "this node has api.trading_history = false, so it serves no statements; use a gateway")
 	}
 	var period statementPeriod
-	err := s.executeOperation(ctx, fromHistory, costStatement, func(context.Context) (err error) {
-		period, err = readHistory(s, input.MinHeight, input.resolvePeriod)
+	err := s.executeOperation(ctx, fromHistory, costStatement, func(ctx context.Context) (err error) {
+		period, err = readHistory(ctx, s, input.MinHeight, input.resolvePeriod)
 		return err
 	})
 	if err != nil {
@@ -259,11 +264,15 @@ func (s *Server) completeReplay(
 func (s *Server) readStatement(ctx context.Context, work *statements, period statementPeriod, earlier *statement.Statement) ([]byte, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
 	defer cancel()
-	if work.reading.Acquire(waitCtx, 1) != nil {
+	acquired, err := work.meter.acquireWorker(waitCtx, work.reading)
+	if hasCode(err, api.CodeOverloaded) {
 		return nil, render.NewError(api.CodeOverloaded, "this node is busy with other statements; retry or use another node")
+	} else if err != nil {
+		return nil, err
 	}
-	defer work.reading.Release(1)
+	defer acquired.releaseWorker()
 	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, s.getCatalog(), period.Request, period.anchor)
+	work.meter.chargeWork(getClient(ctx), result.CountWork())
 	if err == nil && earlier != nil {
 		result, err = earlier.Extend(result)
 	}

@@ -20,8 +20,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
@@ -190,7 +188,7 @@ func TestStatementThatADiskFaultPreventsIsUnavailable(t *testing.T) {
 		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 1000, ""))
 	}
 	n.waitForCompleteHistory()
-	period := require.Value(readHistory(n.server, 0, (&statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}).resolvePeriod))
+	period := require.Value(readHistory(newClientContext(n.t, testClientKey), n.server, 0, (&statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}).resolvePeriod))
 	waittest.WaitUntil(t, "a block is saved", func() bool { return n.server.history.GetStoredBytes() > 0 })
 	n.backfillMutex.Lock()
 	defer n.backfillMutex.Unlock()
@@ -202,7 +200,7 @@ func TestStatementThatADiskFaultPreventsIsUnavailable(t *testing.T) {
 			}
 			return nil
 		}))
-		_, err := n.server.readStatement(t.Context(), &statements{reading: semaphore.NewWeighted(1)}, period, nil)
+		_, err := n.server.readStatement(newClientContext(t, testClientKey), &statements{reading: newWorkerPool(1), meter: newWorkMeter(DefaultRequestsPerSecondMax, 1)}, period, nil)
 		require.Equal(t, true, err == nil || hasCode(convertStatementError(err), api.CodeHistoryUnavailable))
 		return err != nil
 	})
@@ -292,8 +290,8 @@ func TestStatementOfARepeatedReplayIsRefusedAfterAPrunedDeposit(t *testing.T) {
 	n := startPrunedNode(t, source.Network, func(*Options) {})
 	n.waitForCompleteHistory()
 	input := &statementInput{AddressInput: AddressInput{buyer}, TimeInput: TimeInput{ToMs: timeMsMax}}
-	work := &statements{reading: semaphore.NewWeighted(1), downloads: httpserve.NewBudget(statementBytesMax)}
-	period := require.Value(readHistory(n.server, 0, input.resolvePeriod))
+	work := &statements{reading: newWorkerPool(1), meter: newWorkMeter(DefaultRequestsPerSecondMax, 1), downloads: httpserve.NewBudget(statementBytesMax)}
+	period := require.Value(readHistory(newClientContext(n.t, testClientKey), n.server, 0, input.resolvePeriod))
 	repetition := require.Value(n.server.joinReplay(work, "earlier client", input.getRequest(), period, true))
 	repetition.pollTimer.Stop() // The earlier client keeps polling.
 	<-repetition.finished

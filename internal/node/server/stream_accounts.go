@@ -21,9 +21,13 @@ func (s *Server) newAccountValueReader(subject stream.Subject) stream.ValueReade
 	var cache closureCache
 	return func(ctx context.Context) (value stream.Value, err error) {
 		nextCache := cache
-		// One read serves every subscriber of the topic.
-		err = s.runOnWorker(context.WithValue(ctx, clientContextKey{}, client{key: "topics", isShared: true}), s.workers, func(context.Context) error {
-			value, err = readHistory(s, 0, func(r *historyReader) (stream.Value, error) {
+		workers := s.workers
+		if _, isCostly := s.work.getDelay(getClient(ctx)); isCostly {
+			workers = s.work.costlyWorkers
+		}
+		// One read serves every subscriber of the topic, so all topics take their turns together. The client of ctx pays for the records.
+		err = s.runOnWorker(context.WithValue(ctx, clientContextKey{}, client{key: "topics", isShared: true}), workers, func(context.Context) error {
+			value, err = readHistory(ctx, s, 0, func(r *historyReader) (stream.Value, error) {
 				var content api.StreamMessage
 				if subject.Prefix == api.TopicPortfolioPrefix {
 					s.gateway.Activate()

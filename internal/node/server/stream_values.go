@@ -20,7 +20,7 @@ func (s *Server) newValueReader(subject stream.Subject) stream.ValueReader {
 	if subject.IsAccountValue() {
 		return s.newAccountValueReader(subject)
 	}
-	return func(context.Context) (value stream.Value, err error) {
+	return func(ctx context.Context) (value stream.Value, err error) {
 		switch subject.Prefix {
 		case api.TopicStatus:
 			status := s.renderStatus()
@@ -28,9 +28,9 @@ func (s *Server) newValueReader(subject stream.Subject) stream.ValueReader {
 		case api.TopicRules:
 			value.Content, value.AsOf, err = s.readRules()
 		case api.TopicCandlesPrefix:
-			value, err = s.readEarlierCandles(subject.Market, history.Intervals[subject.Selector])
+			value, err = s.readEarlierCandles(ctx, subject.Market, history.Intervals[subject.Selector])
 		default:
-			value.Content, value.AsOf, err = s.readOverview(subject.Market)
+			value.Content, value.AsOf, err = s.readOverview(ctx, subject.Market)
 		}
 		return value, err
 	}
@@ -44,8 +44,8 @@ func (s *Server) publishValues(ctx context.Context, publish func(context.Context
 }
 
 // readEarlierCandles omits the newest candle, so that its result changes only once in each interval.
-func (s *Server) readEarlierCandles(market protocol.MarketID, interval history.Interval) (stream.Value, error) {
-	return readHistory(s, 0, func(r *historyReader) (stream.Value, error) {
+func (s *Server) readEarlierCandles(ctx context.Context, market protocol.MarketID, interval history.Interval) (stream.Value, error) {
+	return readHistory(ctx, s, 0, func(r *historyReader) (stream.Value, error) {
 		candles := r.view.ListCandles(
 			history.CandleQuery{Market: market, Interval: interval, BeforeMs: math.MaxUint64, CountMax: 1 + api.StreamCandleCount})
 		earlier := render.MapList(candles[min(1, len(candles)):], func(candle history.Candle) api.Candle { return r.RenderCandle(market, candle) })
@@ -64,12 +64,12 @@ func (s *Server) readRules() (api.StreamMessage, api.AsOf, error) {
 	return api.StreamMessage{Rules: rules}, asOf, nil
 }
 
-func (s *Server) readOverview(market protocol.MarketID) (message api.StreamMessage, asOf api.AsOf, err error) {
-	tickers, err := s.readTickers(0, &s.primaryTickers, s.options.Genesis.CountPrimaryMarkets())
+func (s *Server) readOverview(ctx context.Context, market protocol.MarketID) (message api.StreamMessage, asOf api.AsOf, err error) {
+	tickers, err := s.readTickers(ctx, 0, &s.primaryTickers, s.options.Genesis.CountPrimaryMarkets())
 	if err != nil {
 		return message, asOf, err
 	}
-	message.Overview, err = readHistory(s, 0, func(r *historyReader) (*api.Overview, error) {
+	message.Overview, err = readHistory(ctx, s, 0, func(r *historyReader) (*api.Overview, error) {
 		if r.asOf.BlockHash != tickers.BlockHash {
 			return nil, newBehindError(tickers.Height, r.asOf.Height)
 		}

@@ -16,13 +16,13 @@ import (
 // tickerMinutes is the number of one-minute candles in a ticker, the current one included.
 const tickerMinutes = 24 * 60
 
-func (s *Server) listTickers(_ context.Context, input *HeightInput) (api.Page[api.Ticker], error) {
-	return s.readTickers(input.MinHeight, &s.tickers, protocol.MarketsMax)
+func (s *Server) listTickers(ctx context.Context, input *HeightInput) (api.Page[api.Ticker], error) {
+	return s.readTickers(ctx, input.MinHeight, &s.tickers, protocol.MarketsMax)
 }
 
 // readTickers computes those of the first marketCountMax markets once for each block, unless a backfill may still change them.
-func (s *Server) readTickers(minHeight uint64, cache *atomic.Pointer[api.Page[api.Ticker]], marketCountMax int) (api.Page[api.Ticker], error) {
-	page, err := readHistory(s, minHeight, func(r *historyReader) (api.Page[api.Ticker], error) {
+func (s *Server) readTickers(ctx context.Context, minHeight uint64, cache *atomic.Pointer[api.Page[api.Ticker]], marketCountMax int) (api.Page[api.Ticker], error) {
+	page, err := readHistory(ctx, s, minHeight, func(r *historyReader) (api.Page[api.Ticker], error) {
 		if cached := cache.Load(); cached != nil && cached.AsOf == r.asOf && cached.History.Complete {
 			return *cached, nil
 		}

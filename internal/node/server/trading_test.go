@@ -207,7 +207,7 @@ func TestCoinGeckoTradesOfOneSideAreCompleteOrRefused(t *testing.T) {
 		}
 		waittest.WaitUntil(t, "the history has the head", func() bool { return n.server.getHistoryHeight() == n.getHeadRef().Height })
 		input := &coinGeckoTradesInput{Type: "buy"}
-		trades, err := readHistory(n.server, n.getHeadRef().Height, func(r *historyReader) ([]history.Trade, error) {
+		trades, err := readHistory(newClientContext(n.t, testClientKey), n.server, n.getHeadRef().Height, func(r *historyReader) ([]history.Trade, error) {
 			return input.findTrades(r, getClient(newClientContext(t, "client")), 0, 2)
 		})
 		if round > 0 {

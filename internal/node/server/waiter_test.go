@@ -18,7 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func newClientContext(t *testing.T, key string) context.Context {
+func newClientContext(t testing.TB, key string) context.Context {
 	return context.WithValue(t.Context(), clientContextKey{}, client{key: key})
 }
 

@@ -91,10 +91,10 @@ func (x *Index) FindHeightFrom(id ledger.Hash, heightMin uint64) uint64 {
 	return x.findTransaction(id, heightMin).Height
 }
 
-// CountOperations returns the number of entries that the outcome of the transaction with that id lists, or 0.
+// CountOperations returns history.Transaction.CountOutcomes for the transaction with that id, or 0.
 func (x *Index) CountOperations(id ledger.Hash) int {
 	transaction := x.findTransaction(id, 0)
-	return len(transaction.Operations) + len(transaction.WalletTransfers)
+	return transaction.CountOutcomes()
 }
 
 // findTransaction returns the zero value if no block includes the transaction with that id.

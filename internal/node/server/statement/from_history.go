@@ -39,6 +39,7 @@ func ReadHistory(
 		err := gate.Wait(ctx)
 		storeErr := store.Read(func(view *history.View) {
 			read(view)
+			s.readCount += view.CountReadRecords()
 			err = cmp.Or(err, s.checkCoverage(view, anchor.Block))
 		})
 		if storeErr != nil {
@@ -70,7 +71,7 @@ func ReadHistory(
 		return s, err
 	}
 	if !hasFirstBlock {
-		return nil, ErrPruned
+		return s, ErrPruned
 	}
 	s.separateAllocations(history.Origin{Height: firstBlock.Height, TimestampMs: firstBlock.TimestampMs})
 	return s, nil

@@ -1,16 +1,31 @@
 package stream
 
 import (
+	"container/list"
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
 // valueDelayMax is the time for which an account's value may be outdated before its subscribers are told.
 const valueDelayMax = 5 * time.Second
+
+// valueQueue holds each *channel that waits for one reader of account values.
+type valueQueue struct {
+	channels list.List
+	outdated wait.Signal
+}
+
+func (q *valueQueue) addChannel(c *channel) {
+	c.queue, c.outdatedElement = q, q.channels.PushBack(c)
+	q.outdated.Send()
+}
 
 // outdateParties outdates the values of each account that b concerns.
 func (h *Hub) outdateParties(b *block) {
@@ -29,36 +44,53 @@ func (h *Hub) prioritizePayments(b *block) {
 	for index := range b.Paid {
 		for _, c := range h.accountValues[b.Paid[index].Owner] {
 			h.outdateAccountValue(c)
-			h.outdatedValues.MoveToFront(c.outdatedElement)
+			c.queue.channels.MoveToFront(c.outdatedElement)
 		}
 	}
 }
 
 func (h *Hub) outdateAccountValue(c *channel) {
 	if c.outdatedElement == nil && len(c.subscribers) > 0 {
-		c.outdatedElement = h.outdatedValues.PushBack(c)
+		if !c.isReading {
+			c.queue = &h.ordinaryValues
+		}
+		c.queue.addChannel(c)
 		if c.outdatedTime.IsZero() {
 			c.outdatedTime = time.Now()
 		}
-		h.accountValueOutdated.Send()
 	}
 }
 
 func (h *Hub) removeOutdatedValue(c *channel) {
 	if c.outdatedElement != nil {
-		h.outdatedValues.Remove(c.outdatedElement)
+		c.queue.channels.Remove(c.outdatedElement)
 		c.outdatedElement = nil
 	}
 }
 
 // PublishAccountValues keeps the value topics of accounts current, until ctx ends. It reads a topic only after a block
-// that concerns its account is added, replaced or final, and at its expiry. It reads one at a time and repeats
-// a failed read, so a burst delays snapshots, and merges those of one topic, but loses none.
+// that concerns its account is added, replaced or final, and at its expiry. It reads one at a time, and another for
+// costly clients, and repeats a failed read. So a burst delays snapshots, and merges those of one topic, but loses none.
 func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
+	readers, ctx := errgroup.WithContext(ctx)
+	for _, queue := range []*valueQueue{&h.ordinaryValues, &h.costlyValues} {
+		readers.Go(func() error {
+			return panics.Catch(func() error {
+				h.readAccountValues(ctx, source, queue)
+				return nil
+			})
+		})
+	}
+	if err := readers.Wait(); err != nil {
+		panic(err)
+	}
+}
+
+func (h *Hub) readAccountValues(ctx context.Context, source ValueSource, queue *valueQueue) {
 	for ctx.Err() == nil {
-		c, indexed := h.takeOutdatedValue()
+		c, payer, indexed := h.takeOutdatedValue(queue)
 		if c == nil {
-			h.accountValueOutdated.Receive(ctx)
+			queue.outdated.Receive(ctx)
 			continue
 		}
 		select {
@@ -66,13 +98,13 @@ func (h *Hub) PublishAccountValues(ctx context.Context, source ValueSource) {
 		case <-ctx.Done():
 			return
 		}
-		value, isChanged, err := c.readValue(ctx, source)
+		value, isChanged, err := c.readValue(payer.account.BindContext(ctx), source)
 		var snapshot []byte
 		if err == nil {
 			snapshot = c.encodeSnapshot(value)
 		}
 		h.mutex.Lock()
-		if err == nil {
+		if c.isReading = false; err == nil {
 			h.markCurrent(c, snapshot, isChanged)
 		}
 		c.expiryHeight, c.expiryTimeMs = value.ExpiryHeight, value.ExpiryTimeMs
@@ -123,6 +155,9 @@ func (h *Hub) reportDelay(c *channel, outdatedTime time.Time) {
 // SetNodeHeight must follow each block that the node applies. It never blocks.
 func (h *Hub) SetNodeHeight(height uint64) { h.nodeHeight.Store(height) }
 
+// GetNodeHeight returns the last argument of SetNodeHeight.
+func (h *Hub) GetNodeHeight() uint64 { return h.nodeHeight.Load() }
+
 // checkDelays reports long delays while no block reaches the hub. A block that it lacks may concern any account.
 func (h *Hub) checkDelays() {
 	h.mutex.Lock()
@@ -150,21 +185,24 @@ func (h *Hub) encodeDelay(c *channel) []byte {
 	return encodeMessage(c.newMessage(api.MessageDelayed, h.window.getHead(), h.renderer.FinalHeight))
 }
 
-// takeOutdatedValue returns the longest outdated topic or nil, and a channel that closes once a read will see its change.
+// takeOutdatedValue returns the longest outdated topic of queue or nil, who pays for it, and a channel that closes once a read will see its change.
 // A topic whose subscribers have all exceeded their rate of reads waits for the next block.
-func (h *Hub) takeOutdatedValue() (_ *channel, indexed <-chan struct{}) {
+func (h *Hub) takeOutdatedValue(queue *valueQueue) (_ *channel, payer *subscriber, indexed <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for h.outdatedValues.Len() > 0 {
-		c := h.outdatedValues.Front().Value.(*channel)
+	for isCostly := queue == &h.costlyValues; queue.channels.Len() > 0; {
+		c := queue.channels.Front().Value.(*channel)
 		h.removeOutdatedValue(c)
-		for s := range c.subscribers {
-			if len(c.newSubscribers) > 0 || s.allowRead() { // A subscription has paid for its first read.
-				return c, h.indexed
-			}
+		// A subscription has paid the rate of reads for its first.
+		if payer := c.findPayer(isCostly, func(s *subscriber) bool { return len(c.newSubscribers) > 0 || s.allowRead() }); payer != nil {
+			c.isReading = true
+			return c, payer, h.indexed
+		}
+		if !isCostly {
+			h.costlyValues.addChannel(c)
 		}
 	}
-	return nil, nil
+	return nil, nil, nil
 }
 
 // hasExpired reports whether the value of c may differ although no block concerned its account.

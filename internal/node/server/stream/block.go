@@ -18,6 +18,7 @@ type block struct {
 	accounts *accountIndex
 	// visitParties is nil once the block is final.
 	visitParties PartyVisitor
+	waitForFeed  func()
 }
 
 func (b *block) getRef() ledger.BlockRef {
@@ -48,7 +49,7 @@ func (b *block) getUpdate(t topic) *update {
 			return nil
 		}
 	}
-	b.updates[t.name] = newUpdate(t, b.renderer, selected)
+	b.updates[t.name] = newUpdate(t, b.renderer, selected, b.waitForFeed)
 	return b.updates[t.name]
 }
 

@@ -29,6 +29,7 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 type Connection struct {
 	// ChargeRecords charges the client for the records that a cursor has missed, or returns an error. It must not block.
 	ChargeRecords func(recordCount int) error
+	Account       WorkAccount
 
 	library            *websocket.Conn
 	socket             *lockedSocket
@@ -60,6 +61,7 @@ func Accept(
 	return &Connection{
 		library: library, socket: socket, clientKey: clientKey, acceptsCompression: acceptsCompression,
 		allowRequest: allowRequest, allowRead: allowRead, lastIDsByTopic: map[string]uint64{}, ChargeRecords: func(int) error { return nil },
+		Account: freeAccount{},
 	}, nil
 }
 

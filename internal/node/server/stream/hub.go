@@ -30,6 +30,8 @@ type Hub struct {
 	LacksTrading bool
 	// Catalog must have observed the catalog of a block before its records are published.
 	Catalog *protocol.LatestCatalog
+	// WaitForFeed returns once no block waits for the processor. It must be set before the first block.
+	WaitForFeed func()
 
 	readDepth   DepthReader
 	replay      Replayer
@@ -58,10 +60,10 @@ type Hub struct {
 	// sharedValues and accountValues index the value topics among channels.
 	sharedValues  map[*channel]struct{}
 	accountValues map[ledger.Address][]*channel
-	// outdatedValues holds each *channel that waits for PublishAccountValues.
-	outdatedValues list.List
-	// These wake PublishSharedValues and PublishAccountValues.
-	sharedValuesOutdated, sharedValueAdded, accountValueOutdated wait.Signal
+	// An account's value that is outdated waits in ordinaryValues, and moves to costlyValues if only costly clients follow it.
+	ordinaryValues, costlyValues valueQueue
+	// These wake PublishSharedValues.
+	sharedValuesOutdated, sharedValueAdded wait.Signal
 	// scheduled holds the subscribers whose queues wait for deliverNext, and held those that first wait for a block's shared values.
 	scheduled, held []*subscriber
 	// The node had block awaitedHeight at awaitedTime. delayCheckTime is when checkDelays last ran.
@@ -94,8 +96,10 @@ type channel struct {
 	followsQueue bool
 	// newSubscribers holds the subscribers of the status or of an account's value that wait for their first snapshot.
 	newSubscribers map[*subscriber]struct{}
-	// outdatedElement is nil unless the topic is in Hub.outdatedValues.
+	// outdatedElement is nil unless the topic is in queue. While isReading, queue is that of the reader, so that no other takes the topic.
 	outdatedElement *list.Element
+	queue           *valueQueue
+	isReading       bool
 	// outdatedTime is zero while an account's value is current. isDelayed is set from api.MessageDelayed until the next snapshot.
 	outdatedTime time.Time
 	isDelayed    bool
@@ -123,7 +127,9 @@ func NewHub(genesis *protocol.Genesis, readDepth DepthReader, replay Replayer) *
 		largeUpdateSlot:      make(chan struct{}, 1),
 		sharedValuesOutdated: wait.NewSignal(),
 		sharedValueAdded:     wait.NewSignal(),
-		accountValueOutdated: wait.NewSignal(),
+		ordinaryValues:       valueQueue{outdated: wait.NewSignal()},
+		costlyValues:         valueQueue{outdated: wait.NewSignal()},
+		WaitForFeed:          func() {},
 	}
 }
 
@@ -142,7 +148,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 	defer func() { h.isPublishingBlock = false }()
 	h.rewindTo(ledger.BlockRef{Height: records.Block.Height - 1, Hash: records.Parent})
 	h.renderer.FinalHeight = max(h.renderer.FinalHeight, ledger.ComputeFinalHeight(records.Block.Height))
-	head := &block{Records: records, renderer: h.getRenderer(), updates: make(map[string]*update), visitParties: visitParties}
+	head := &block{Records: records, renderer: h.getRenderer(), updates: make(map[string]*update), visitParties: visitParties, waitForFeed: h.WaitForFeed}
 	h.window.addBlock(head)
 	if records.ChangesQueue {
 		h.queueChangeHeight = records.Block.Height

@@ -7,12 +7,14 @@ const (
 	recordsPerPart = 512
 	// recordBytesMin is less than the encoding of any record.
 	recordBytesMin = 100
+	// An update with more than wholeRecordsMax records exceeds api.StreamUpdateBytesMax.
+	wholeRecordsMax = api.StreamUpdateBytesMax / recordBytesMin
 )
 
 // encodeUpdate returns one message if update fits api.StreamUpdateBytesMax, and otherwise its parts. Only the last part
 // has the cursor, so a client that loses its connection before that part resumes from the start of the update.
 func encodeUpdate(update api.StreamMessage) [][]byte {
-	if countRecords(&update) <= api.StreamUpdateBytesMax/recordBytesMin {
+	if countRecords(&update) <= wholeRecordsMax {
 		if whole := encodeMessage(update); len(whole) <= api.StreamUpdateBytesMax {
 			return [][]byte{whole}
 		}

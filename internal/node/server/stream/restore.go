@@ -59,7 +59,7 @@ func (h *Hub) restoreWindow(parentHeight, baseHeight uint64) {
 		}
 		finalHeight := h.computeFinalHeight(records.Block.Height)
 		renderer := render.Renderer{Catalog: h.Catalog.Get(), ChainID: h.renderer.ChainID, FinalHeight: finalHeight}
-		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string]*update)})
+		past.addBlock(&block{Records: records, renderer: renderer, updates: make(map[string]*update), waitForFeed: h.WaitForFeed})
 	})
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -34,6 +34,7 @@ type subscriber struct {
 	disconnect         context.CancelCauseFunc
 	watchTransaction   TransactionWatcher
 	allowRead          func() bool
+	account            WorkAccount
 	chargeRecords      func(recordCount int) error
 	acceptsDifferences *atomic.Bool
 	reservation        *httpserve.Reservation
@@ -60,8 +61,8 @@ type subscriber struct {
 func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([]outgoingMessage) error) *subscriber {
 	return &subscriber{
 		writeMessages: writeMessages, disconnect: disconnect, allowRead: func() bool { return true }, acceptsDifferences: new(atomic.Bool),
-		chargeRecords: func(int) error { return nil },
-		channels:      make(map[string]*channel), watches: make(map[string]context.CancelFunc),
+		chargeRecords: func(int) error { return nil }, account: freeAccount{},
+		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
 	}
 }
 
@@ -77,7 +78,7 @@ func (h *Hub) ServeConnection(ctx context.Context, connection *Connection, watch
 	ctx, disconnect := context.WithCancelCause(ctx)
 	s := newSubscriber(disconnect, connection.writeMessages)
 	s.watchTransaction, s.allowRead, s.acceptsDifferences = watchTransaction, connection.allowRead, &connection.acceptsDifferences
-	s.chargeRecords = connection.ChargeRecords
+	s.chargeRecords, s.account = connection.ChargeRecords, connection.Account
 	h.reserveMemory(s, connection.clientKey)
 	defer s.reservation.Release()
 	defer h.removeSubscriber(s)

@@ -33,24 +33,26 @@ func countSelectedRecords(selected *history.Records) int {
 	return selected.Count() - 1 + len(selected.Deferrals)
 }
 
-func newUpdate(t topic, renderer render.Renderer, selected *history.Records) *update {
+// newUpdate takes ownership of selected. A large update calls waitForFeed before it renders each part.
+func newUpdate(t topic, renderer render.Renderer, selected *history.Records, waitForFeed func()) *update {
 	u := &update{
 		topic: t, block: ledger.BlockRef{Height: selected.Block.Height, Hash: selected.Block.BlockHash},
 		finalHeight: renderer.FinalHeight, recordCount: countSelectedRecords(selected),
 	}
 	u.getParts = sync.OnceValue(func() (parts []outgoingMessage) {
 		defer u.isRendered.Store(true)
-		message := t.newMessage(api.MessageUpdate, u.block, u.finalHeight)
-		switch t.Prefix {
-		case api.TopicBlocks:
-			message.Block = new(renderer.RenderBlock(selected.Block))
-		case api.TopicTradesPrefix:
-			message.Trades = render.MapList(selected.Trades, renderer.RenderTrade)
-		default:
-			message.Account = renderAccountEvents(renderer, selected)
+		var texts [][]byte
+		for countSelectedRecords(selected) > wholeRecordsMax {
+			waitForFeed()
+			message := u.renderMessage(renderer, takeSelectedPart(selected))
+			message.Cursor, message.Continues = "", true
+			texts = append(texts, encodeMessage(message))
+		}
+		if u.isLarge() {
+			waitForFeed()
 		}
 		var part outgoingMessage
-		for _, text := range encodeUpdate(message) {
+		for _, text := range append(texts, encodeUpdate(u.renderMessage(renderer, selected))...) {
 			if text = t.formatAccounts(text); t.Prefix == api.TopicAccountPrefix {
 				part = outgoingMessage{text: text}
 			} else {
@@ -61,6 +63,30 @@ func newUpdate(t topic, renderer render.Renderer, selected *history.Records) *up
 		return parts
 	})
 	return u
+}
+
+func (u *update) renderMessage(renderer render.Renderer, selected *history.Records) api.StreamMessage {
+	message := u.newMessage(api.MessageUpdate, u.block, u.finalHeight)
+	switch u.Prefix {
+	case api.TopicBlocks:
+		message.Block = new(renderer.RenderBlock(selected.Block))
+	case api.TopicTradesPrefix:
+		message.Trades = render.MapList(selected.Trades, renderer.RenderTrade)
+	default:
+		message.Account = renderAccountEvents(renderer, selected)
+	}
+	return message
+}
+
+// takeSelectedPart moves the recordsPerPart records that are rendered first from selected to the result.
+func takeSelectedPart(selected *history.Records) *history.Records {
+	capacity := recordsPerPart
+	return &history.Records{
+		Trades: takeRecords(&selected.Trades, &capacity), Orders: takeRecords(&selected.Orders, &capacity), Fills: takeRecords(&selected.Fills, &capacity),
+		Deposits: takeRecords(&selected.Deposits, &capacity), TokenTransfers: takeRecords(&selected.TokenTransfers, &capacity),
+		Deferrals: takeRecords(&selected.Deferrals, &capacity), Paid: takeRecords(&selected.Paid, &capacity), Queued: takeRecords(&selected.Queued, &capacity),
+		Rejections: takeRecords(&selected.Rejections, &capacity),
+	}
 }
 
 func (u *update) isLarge() bool { return u.recordCount > recordsPerPart }

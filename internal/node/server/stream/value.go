@@ -3,7 +3,6 @@ package stream
 import (
 	"context"
 	"crypto/sha256"
-	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +43,7 @@ type valueState struct {
 	// contentHash is that of the last snapshot without its position, and sentTime when it was encoded.
 	contentHash [sha256.Size]byte
 	sentTime    time.Time
+	readTime    time.Time
 }
 
 // readValue returns the value of c, and whether the subscribers lack it.
@@ -51,6 +51,7 @@ func (c *channel) readValue(ctx context.Context, source ValueSource) (_ Value, i
 	if c.value.read == nil {
 		c.value.read = source(c.Subject)
 	}
+	c.value.readTime = time.Now()
 	value, err := c.value.read(ctx)
 	if err != nil {
 		return value, false, err
@@ -104,13 +105,53 @@ func (h *Hub) PublishSharedValues(ctx context.Context, source ValueSource) {
 	}
 }
 
-// refreshSharedValues queues all changes at once, behind the held updates of their block, so that a page gets one write for it.
-// With isOnlyNew, it reads only the topics without a snapshot or with new subscribers.
+// refreshSharedValues reads the topics of markets that only costly clients follow last, as far as those can pay and until the
+// next block. With isOnlyNew, it reads only the topics without a snapshot or with new subscribers.
 func (h *Hub) refreshSharedValues(ctx context.Context, source ValueSource, isOnlyNew bool) (hasSucceeded bool) {
+	var ordinary, costly []*channel
+	var payers []WorkAccount
+	acceptAny := func(*subscriber) bool { return true }
 	h.mutex.Lock()
-	channels, indexed := slices.Collect(maps.Keys(h.sharedValues)), h.indexed
-	channels = slices.DeleteFunc(channels, func(c *channel) bool { return isOnlyNew && c.snapshot.text != nil && len(c.newSubscribers) == 0 })
+	indexed := h.indexed
+	for c := range h.sharedValues {
+		switch payer := c.findPayer(false, acceptAny); {
+		case isOnlyNew && c.snapshot.text != nil && len(c.newSubscribers) == 0:
+		case payer != nil:
+			ordinary, payers = append(ordinary, c), append(payers, payer.account)
+		case c.Prefix == api.TopicStatus || c.Prefix == api.TopicRules:
+			ordinary, payers = append(ordinary, c), append(payers, freeAccount{})
+		default:
+			costly = append(costly, c)
+		}
+	}
 	h.mutex.Unlock()
+	hasSucceeded = h.refreshChannels(ctx, source, indexed, ordinary, payers)
+	slices.SortFunc(costly, func(a, b *channel) int { return a.value.readTime.Compare(b.value.readTime) })
+	for _, c := range costly {
+		h.mutex.Lock()
+		payer, hasNewBlock := c.findPayer(true, acceptAny), h.indexed != indexed
+		h.mutex.Unlock()
+		if hasNewBlock || !isClosed(indexed) {
+			break
+		}
+		if payer != nil {
+			hasSucceeded = h.refreshChannels(ctx, source, indexed, []*channel{c}, []WorkAccount{payer.account}) && hasSucceeded
+		}
+	}
+	return hasSucceeded
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// refreshChannels queues all changes at once, behind the held updates of their block, so that a page gets one write for it.
+func (h *Hub) refreshChannels(ctx context.Context, source ValueSource, indexed <-chan struct{}, channels []*channel, payers []WorkAccount) (hasSucceeded bool) {
 	snapshots := make([][]byte, len(channels))
 	defer func() {
 		h.mutex.Lock()
@@ -133,7 +174,7 @@ func (h *Hub) refreshSharedValues(ctx context.Context, source ValueSource, isOnl
 	}
 	hasSucceeded = true
 	for index, c := range channels {
-		value, isChanged, err := c.readValue(ctx, source)
+		value, isChanged, err := c.readValue(payers[index].BindContext(ctx), source)
 		if isChanged {
 			snapshots[index] = c.encodeSnapshot(value)
 		}

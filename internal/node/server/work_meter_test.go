@@ -1,0 +1,124 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// getDebtRecords returns the records for which the client of startRequest has yet to pay.
+func getDebtRecords(meter *workMeter) int {
+	debt, _ := meter.debts.Peek("192.0.2.1")
+	return int(max(0, time.Until(debt.paidTime)) * time.Duration(meter.recordsPerSecond) / time.Second)
+}
+
+func (n *steppedNode) publishSellerFills(fillCount int) {
+	transactions := []ledger.IncludedTransaction{
+		n.NewDeposit(buyer, replaytest.Coin, 1000*uint64(fillCount), ""), n.NewOperations(seller, newOrder(1000, protocol.Sell, 4000, 250*uint64(fillCount+1))),
+	}
+	for range fillCount {
+		transactions = append(transactions, n.NewOperations(buyer, newOrder(1, protocol.Buy, 4000, 250)))
+	}
+	require.Equal(n.t, fillCount, len(n.publishBlock(transactions...).Trades))
+	for range ledger.FinalityDepth + 1 {
+		n.publishSigned()
+	}
+}
+
+func TestReadsAreChargedForTheRecordsThatTheyScanOrRender(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		const fillCount, ladderCount = 1000, 10
+		ladders := n.NewOperations(seller, newLadders(ladderCount)...)
+		n.publishBlock(ladders)
+		n.publishSellerFills(fillCount)
+		for path, expectedMin := range map[string]int{
+			fmt.Sprintf("/v1/accounts/%s/fills?limit=1&market=ORE-USD", seller): fillCount,
+			fmt.Sprintf("/v1/transactions/%s", computeID(ladders)):              ladderCount * protocol.LadderQuotesMax / 2,
+			"/v1/tickers": 1,
+		} {
+			time.Sleep(debtMax)
+			response := n.startRequest(path, nil)
+			if recordCount := getDebtRecords(n.server.work); response.Code != http.StatusOK || recordCount < expectedMin {
+				t.Errorf("%s has status %d and cost %d records, expected at least %d", path, response.Code, recordCount, expectedMin)
+			}
+		}
+	})
+}
+
+func TestClientInDebtWaitsAndTakesNoWorkerOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, workers := newWorkMeter(DefaultRequestsPerSecondMax, 1), newWorkerPool(1)
+		costly, other := newClientContext(t, "costly"), newClientContext(t, "other")
+		meter.chargeWork(getClient(costly), 3*meter.recordsPerSecond)
+		meter.chargeWork(getClient(other), 1000)
+		startTime := time.Now()
+		require.Equal(t, true, require.Value(meter.acquireWorker(costly, workers)) == meter.costlyWorkers)
+		require.Equal(t, true, require.Value(meter.acquireWorker(other, workers)) == workers)
+		require.Equal(t, 3*time.Second-debtAllowance, time.Since(startTime))
+		workers.releaseWorker()
+		time.Sleep(debtAllowance + costlyDuration)
+		require.Equal(t, true, require.Value(meter.acquireWorker(costly, workers)) == workers)
+	})
+}
+
+func TestStatementIsChargedForTheRecordsAfterItsPeriod(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		endMs := n.Events[0].Source.TimestampMs
+		n.publishSellerFills(2 * recordsPerRequest)
+		work := &statements{reading: newWorkerPool(1), meter: newWorkMeter(1, 1)}
+		ctx, input := newClientContext(t, "client"), &statementInput{AddressInput: AddressInput{seller}, TimeInput: TimeInput{ToMs: endMs}}
+		period := require.Value(readHistory(ctx, n.server, 0, input.resolvePeriod))
+		var waitTimes []bool
+		for _, clientKey := range []string{"client", "other", "client"} {
+			startTime := time.Now()
+			require.Value(n.server.readStatement(newClientContext(t, clientKey), work, period, nil))
+			waitTimes = append(waitTimes, time.Since(startTime) >= time.Second)
+		}
+		require.Equal(t, []bool{false, false, true}, waitTimes)
+	})
+}
+
+func TestOutcomeOfALadderCountsItsQuotes(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.gateway.Activate()
+		ladders := n.NewOperations(seller, newLadders(10)...)
+		n.publishBlock(ladders)
+		synctest.Wait()
+		n.server.limits.waitOutcomeRate = newClientRate(1, 400)
+		var stages []api.Stage
+		for range 2 {
+			response := n.startRequest(fmt.Sprintf("/v1/submissions/%s?until=included", computeID(ladders)), nil)
+			stages = append(stages, readNext[api.SubmissionUpdate](response).Transactions[0].Stage)
+		}
+		require.Equal(t, []api.Stage{api.StageIncluded, api.StageMempool}, stages)
+	})
+}
+
+func TestLargestOutcomeFitsTheBurstOfEveryRate(t *testing.T) {
+	limits := newClientLimits(Options{RequestsPerSecondMax: 1}, ledger.ProfileStandard)
+	require.Equal(t, true, limits.chargeOutcomes(client{key: "client"}, ledger.TransactionBytesMax))
+}
+
+func TestLargeUpdateWaitsForTheReplayAndTheHistory(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.options.Gate.BeginBlock()
+		n.publishSigned()
+		resumed := make(chan uint64, 1)
+		go func() {
+			n.server.hub.WaitForFeed()
+			resumed <- n.server.getHistoryHeight()
+		}()
+		synctest.Wait()
+		require.Equal(t, 0, len(resumed))
+		n.server.options.Gate.EndBlock(false)
+		require.Equal(t, n.Height(), <-resumed)
+	})
+}
