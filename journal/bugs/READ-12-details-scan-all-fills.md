@@ -8,8 +8,10 @@
 
 **Fix:** The details follow an order's predecessors, and read only their fills. Beyond 150 predecessors, or if those are pruned, they scan the account's fills. Every record counts toward the bound and the charge, and the search ends with its request.
 
-**Cost:** An order with over 150 amendments since a fill, and 20,000 later fills in any market, gets no totals.
+If that scan reaches its bound, the search follows up to 20,000 further amendments, from where the scan stopped.
+
+**Cost:** An order with both 20,000 amendments and 20,000 other fills since one of its fills gets no totals. Any bounded search has such a case. Storing the totals with each amendment would remove it, but a backfill indexes blocks in any order, so a record cannot depend on earlier ones.
 
 **Rejected:** Only counting the scan: 100 amended orders behind 200 other fills would then have lost their totals.
 
-**Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`.
+**Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`, `TestDetailsFollowManyAmendmentsBehindTheBoundOnOtherFills`.

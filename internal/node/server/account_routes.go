@@ -69,6 +69,12 @@ func (o *ordersInput) getExtraCost() int {
 	}
 }
 
+func (o *ordersInput) prepareReader(ctx context.Context, r *historyReader) {
+	if r.chargeSearchesTo(ctx); o.Limit > deepOrdersMax {
+		r.deepRecordCount = deepRecordsMax
+	}
+}
+
 func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[api.Order], error) {
 	market, err := s.parseMarketFilter(input.Market)
 	if err != nil {
@@ -78,7 +84,7 @@ func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[a
 		return s.listOpenOrders(ctx, input, market)
 	}
 	return readHistoryPage(ctx, s, &input.PageInput, func(r *historyReader) (api.Page[api.Order], error) {
-		r.chargeSearchesTo(ctx)
+		input.prepareReader(ctx, r)
 		page := r.view.ListClosedOrders(input.Address, market, input.buildQuery(r.view, history.ClassOrders))
 		items := render.MapList(page.Records, func(order history.Order) api.Order { return r.renderOrder(order, input.DetailsInput) })
 		return newHistoryPage(r, history.ClassOrders, items, page.Next), nil
@@ -114,7 +120,7 @@ func (s *Server) listOpenOrders(ctx context.Context, input *ordersInput, market 
 		if r.asOf.BlockHash != asOf.BlockHash {
 			return page, newBehindError(asOf.Height, r.asOf.Height)
 		}
-		r.chargeSearchesTo(ctx)
+		input.prepareReader(ctx, r)
 		if page.NextCursor != "" {
 			page.NextCursor = r.formatOrderCursor(input.Address, orders[len(orders)-1].Sequence, newest[0].Sequence)
 		}

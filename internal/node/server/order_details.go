@@ -19,8 +19,12 @@ const (
 	detailFillsMax = 20_000
 	// detailFillsPerCost makes detailFillsMax cost half of costMax.
 	detailFillsPerCost = 200
-	// predecessorsMax bounds the search for the amendments of one order.
+	// predecessorsMax bounds the first search for the amendments of one order.
 	predecessorsMax = 150
+	// deepRecordsMax bounds what one response reads for further amendments, once a scan of the account's fills has used up detailFillsMax.
+	deepRecordsMax = 20_000
+	// deepOrdersMax is the limit of a list above which that would exceed requestBurstMin.
+	deepOrdersMax = (costMax - deepRecordsMax/detailFillsPerCost - costHistory) * detailsPerCost
 )
 
 // DetailsInput asks for the fields of an order that come from the history of other blocks.
@@ -71,8 +75,10 @@ func (r *historyReader) iterateFills(order history.Order, placedHeight uint64, p
 			pageSize = 1
 		}
 		mayRead := func() bool { return unread > 0 && r.detailFillCount < countMax && r.rateErr == nil }
-		readFills := func(query history.PageQuery, list func(history.PageQuery) history.Page[history.Fill]) {
-			for next := (&history.Position{Height: lastHeight + 1}); next != nil && mayRead(); {
+		// scanEnd is where a scan of the account's fills has stopped.
+		scanEnd := history.Newest
+		readFills := func(query history.PageQuery, list func(history.PageQuery) history.Page[history.Fill]) (next *history.Position) {
+			for next = new(scanEnd.Min(history.Position{Height: lastHeight + 1})); next != nil && mayRead(); {
 				query.Before = *next
 				page := list(query)
 				r.countDetailRecords(len(page.Records))
@@ -85,6 +91,7 @@ func (r *historyReader) iterateFills(order history.Order, placedHeight uint64, p
 				}
 				next = page.Next
 			}
+			return next
 		}
 		readOwnFills := func(fromHeight uint64) {
 			readFills(history.PageQuery{From: history.Position{Height: fromHeight}, CountMax: pageSize}, func(query history.PageQuery) history.Page[history.Fill] {
@@ -103,20 +110,31 @@ func (r *historyReader) iterateFills(order history.Order, placedHeight uint64, p
 		sequenceMax, lastHeight = order.Sequence-1, placement.Height
 		predecessors, scannedCount := r.view.ListPredecessors(&order, placement.Height, predecessorsMax)
 		r.detailFillCount += scannedCount // The view has charged for them.
-		for index, predecessor := range predecessors {
-			var earlier history.Order
-			if index+1 < len(predecessors) {
-				earlier = predecessors[index+1]
+		readPredecessorFills := func(predecessors []history.Order) {
+			for index, predecessor := range predecessors {
+				var earlier history.Order
+				if index+1 < len(predecessors) {
+					earlier = predecessors[index+1]
+				}
+				if sequenceMax, lastHeight = predecessor.Sequence, predecessor.Height; earlier.Quantity-earlier.Remaining < unread {
+					readOwnFills(earlier.Height)
+				}
+				sequenceMax--
 			}
-			if sequenceMax, lastHeight = predecessor.Sequence, predecessor.Height; earlier.Quantity-earlier.Remaining < unread {
-				readOwnFills(earlier.Height)
-			}
-			sequenceMax--
 		}
+		readPredecessorFills(predecessors)
 		// Only a scan of the account's fills finds those of pruned predecessors, and of any beyond predecessorsMax.
-		readFills(history.PageQuery{CountMax: detailFillsPerCost}, func(query history.PageQuery) history.Page[history.Fill] {
+		next := readFills(history.PageQuery{CountMax: detailFillsPerCost}, func(query history.PageQuery) history.Page[history.Fill] {
 			return r.view.ListFills(order.Owner, protocol.AllMarkets, query)
 		})
+		if next == nil || unread == 0 || r.rateErr != nil || scannedCount < predecessorsMax || r.deepRecordCount >= deepRecordsMax {
+			return
+		}
+		all, scannedCount := r.view.ListPredecessors(&order, placement.Height, deepRecordsMax-r.deepRecordCount)
+		startCount := r.detailFillCount
+		scanEnd, countMax = *next, startCount+deepRecordsMax-r.deepRecordCount-scannedCount
+		readPredecessorFills(all[min(len(all), len(predecessors)):])
+		r.deepRecordCount += scannedCount + r.detailFillCount - startCount
 	}
 }
 

@@ -122,3 +122,33 @@ func TestOrderBeyondTheBoundOfItsResponseKeepsItsLastFill(t *testing.T) {
 		}))
 	})
 }
+
+func TestDetailsFollowManyAmendmentsBehindTheBoundOnOtherFills(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		publishRepeated := func(owner ledger.Address, operationCount int, newOperation func(uint64) protocol.Operation) {
+			var transactions []ledger.IncludedTransaction
+			for _, operation := range listOperations(operationCount, newOperation) {
+				transactions = append(transactions, n.NewOperations(owner, operation))
+			}
+			require.Equal(t, 0, len(n.publishBlock(transactions...).Outcomes.Failures))
+			synctest.Wait()
+		}
+		amendOrder := func(amendmentCount int) {
+			publishRepeated(seller, amendmentCount, func(index uint64) protocol.Operation { return newAmendment(1, 4_001-index%2) })
+		}
+		fillOrder := func() uint64 {
+			return n.publishBlock(n.NewOperations(buyer, newOrder(1, protocol.Buy, 4_000, 1_000))).Height
+		}
+		ask, bid := newOrder(2, protocol.Sell, 2_000, 500*(detailFillsMax+1)), newOrder(2, protocol.Buy, 2_000, 500)
+		ask.Market, bid.Market = replaytest.ORECoin, replaytest.ORECoin
+		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 21_000_000, ""), n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 5_000), ask))
+		fillOrder()
+		amendOrder(2)
+		publishRepeated(buyer, detailFillsMax, func(uint64) protocol.Operation { return bid })
+		fillHeight := fillOrder() // The scan of the account's fills finds this one, which must count once.
+		amendOrder(2 * predecessorsMax)
+		order, _ := n.readDetails()
+		require.Equal(t, "8.000", order.FilledValue)
+		require.Equal(t, fillHeight, order.LastFill.Height)
+	})
+}

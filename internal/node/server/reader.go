@@ -80,7 +80,8 @@ type historyReader struct {
 	// stateErr is set once the state has been at another block than the view.
 	stateErr error
 	// detailFillCount counts the records that the details of orders have read.
-	detailFillCount int
+	// deepRecordCount counts those toward deepRecordsMax.
+	detailFillCount, deepRecordCount int
 	// renderedCount counts the records that the response lists without reading each, such as the quotes of a ladder.
 	renderedCount int
 	// charge, unless nil, bills the request's client for a search. rateErr is its first error.
