@@ -21,6 +21,9 @@ import (
 // request goes to another.
 const receiptWaitTime = 5 * time.Second
 
+// receiptAttemptsMax bounds the requests for one receipt that a node's rate limit refuses before the next node is asked.
+const receiptAttemptsMax = 3
+
 var (
 	// errNoReceipt means that a node will never have the requested part of a receipt.
 	errNoReceipt         = errors.New("the node has no receipt")
@@ -32,25 +35,43 @@ func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query,
 	if s.verifier == nil || (s.chainID.IsEVM() && s.client.evmEndpoint == nil) {
 		return nil, errNoReceipt
 	}
-	ctx, cancel := context.WithTimeout(ctx, waitTime+nodepool.RequestTimeout)
-	defer cancel()
 	// A payment takes a block, and is final FinalityDepth blocks later.
 	usualWaitTime := time.Duration((1+ledger.FinalityDepth)*s.verifier.Network().Profile.IntervalMs()) * time.Millisecond
 	ctx, stopWatching := s.client.caller.WatchRequest(ctx, index, min(waitTime, usualWaitTime))
 	defer stopWatching()
+	slots := s.receiptSlots.getSlots(index, part)
+	if err := slots.acquireSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer slots.releaseSlot()
 	parameters := url.Values{
 		"sender": {query.Slot.Sender.String()}, "lane": {fmt.Sprint(query.Slot.Lane)}, "sequence": {fmt.Sprint(query.Slot.Sequence)},
 		"operation": {fmt.Sprint(query.OperationIndex)}, "until": {string(part)}, "timeout_ms": {fmt.Sprint(waitTime.Milliseconds())},
 	}
 	caller, receipt := s.client.caller, new(api.Receipt)
 	caller.BodyBytesMax = api.ReceiptBytesMax
-	err := caller.RoundTrip(ctx, index, nodepool.Call{Target: fmt.Sprintf("%s/%s/receipt?%s", transactionsPath, query.ID, parameters.Encode()), Response: receipt})
+	call := nodepool.Call{Target: fmt.Sprintf("%s/%s/receipt?%s", transactionsPath, query.ID, parameters.Encode()), Response: receipt}
+	var err error
+	for attempt := 1; ; attempt++ {
+		requestCtx, cancel := context.WithTimeout(ctx, waitTime+nodepool.RequestTimeout)
+		err = caller.RoundTrip(requestCtx, index, call)
+		cancel()
+		// The pause keeps its slot, so that the Sender's other receipts leave the rate limit time to recover.
+		if !nodepool.HasCode(err, api.CodeRateLimited) || attempt == receiptAttemptsMax || !wait.Sleep(ctx, nodepool.GetRetryAfter(err)) {
+			break
+		}
+	}
 	if nodepool.HasCode(err, api.CodeNoReceipt) || IsNotFound(err) { // A node of 5461ec3 lacks the route.
 		return nil, fmt.Errorf("%w: %s", errNoReceipt, err.Error())
 	} else if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, waitTime+nodepool.RequestTimeout)
+	defer cancel()
 	result, err := s.verifier.WithEVMEndpoint(s.client.evmEndpoint).VerifyReceiptContext(ctx, query, receipt)
+	if err == nil && receipt.Detail == "" {
+		slots.answerCount.Add(1)
+	}
 	if err == nil && result.Refusal != nil {
 		err = s.dropClaimedRefusal(ctx, result)
 	}

@@ -8,9 +8,12 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -121,5 +124,55 @@ func alterEachByte(t *testing.T, nodes *client.Client, key *ledger.PrivateKey, u
 	}
 	if errors.As(expectedErr, new(*client.UnconfirmedError)) || detectedCount < transport.lengthMax/2 {
 		t.Fatalf("the true result is %v, and only %d of %d alterations were detected", expectedErr, detectedCount, transport.lengthMax)
+	}
+}
+
+// limitingTransport refuses the first request for each receipt, and records the most that are open at once.
+type limitingTransport struct {
+	mutex                   sync.Mutex
+	isRefused               map[string]bool
+	openCount, openCountMax int
+}
+
+func (l *limitingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if path.Base(request.URL.Path) != "receipt" {
+		return http.DefaultTransport.RoundTrip(request)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isRefused[request.URL.String()] {
+		l.isRefused[request.URL.String()] = true
+		body := `{"status": 429, "code": "rate_limited", "retry_after_ms": 1}`
+		return &http.Response{StatusCode: http.StatusTooManyRequests, Body: io.NopCloser(strings.NewReader(body))}, nil
+	}
+	l.openCount++
+	l.openCountMax = max(l.openCountMax, l.openCount)
+	l.mutex.Unlock()
+	response, err := http.DefaultTransport.RoundTrip(request)
+	l.mutex.Lock()
+	l.openCount--
+	return response, err
+}
+
+func TestReceiptsOfManyCallsShareFewConnections(t *testing.T) {
+	t.Parallel()
+	const callCount, expectedOpenCountMax = 200, 32
+	network, transport := devnettest.Start(t, 2), &limitingTransport{isRefused: map[string]bool{}}
+	nodes := network.Nodes()[0].Client.WithNetworkID(network.NetworkID).WithHTTPClient(&http.Client{Transport: transport})
+	options := client.TraderOptions{SenderOptions: client.SenderOptions{RequireReceipts: true}}
+	trader := require.Value(nodes.NewTrader(t.Context(), network.Network.TraderKey(0), options))
+	defer trader.Close()
+	var calls errgroup.Group
+	for id := range uint64(callCount) {
+		calls.Go(func() error {
+			_, err := trader.PlaceOrder(t.Context(), client.Order{ID: id + 1, Market: "KAL/COIN", Side: protocol.Sell, Price: "4.2", Quantity: "1"})
+			return err
+		})
+	}
+	var err error
+	network.StepDuring(func() { err = calls.Wait() })
+	require.NoError(t, err)
+	if transport.openCountMax > expectedOpenCountMax {
+		t.Errorf("%d requests for receipts were open at once, expected at most %d", transport.openCountMax, expectedOpenCountMax)
 	}
 }

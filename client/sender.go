@@ -119,6 +119,7 @@ type Sender struct {
 	workers  sync.WaitGroup
 	// accountReads shares one read among the transactions that a key rotation has outdated.
 	accountReads singleflight.Group
+	receiptSlots receiptSlotTable
 
 	mutex sync.Mutex
 	driver

@@ -19,7 +19,7 @@ const receiptPollInterval = time.Second
 
 func (s *Server) registerReceiptRoute() {
 	registerOperation(s, "Where is my money?", s.getReceipt,
-		operation{fromLedger, "GET /v1/transactions/{id}/receipt", "get-receipt", "Proofs of a transaction, its outcome and its payment"})
+		operation{fromState, "GET /v1/transactions/{id}/receipt", "get-receipt", "Proofs of a transaction, its outcome and its payment"})
 }
 
 type receiptInput struct {
@@ -43,7 +43,13 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 		return api.Receipt{}, render.NewError(api.CodeInvalidRequest, "lane and sequence require sender")
 	}
 	deadline := time.After(input.getTimeout())
-	search := &receiptSearch{Server: s}
+	// The node's own blocks answer for most receipts, and a program may need two for each order.
+	if s.gateway.Outcomes.FindHeight(input.ID) == 0 && s.findFinalHeight(input.ID) == 0 {
+		if err := s.limits.chargeClient(getClient(ctx), costLedger-costState); err != nil {
+			return api.Receipt{}, err
+		}
+	}
+	search, isAdmitted := &receiptSearch{Server: s}, false
 	for isLast := input.TimeoutMs == 0; ; {
 		_, headReplaced := s.history.GetHead()
 		status, err := s.getServingStatus()
@@ -57,10 +63,20 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 			}
 			err = search.findParts(ctx)
 			if _, isPending := errors.AsType[pendingError](err); err == nil || (isPending && isLast) {
-				return search.buildReceipt(ctx, err)
+				receipt, err := search.buildReceipt(ctx, err)
+				s.work.chargeWork(getClient(ctx), countProofRecords(&receipt))
+				return receipt, err
 			} else if !isPending {
 				return api.Receipt{}, err
 			}
+		}
+		if !isAdmitted {
+			release, err := s.admitReceiptWait(getClient(ctx))
+			if err != nil {
+				return api.Receipt{}, err
+			}
+			defer release()
+			isAdmitted = true
 		}
 		var poll <-chan time.Time
 		if !status.isCurrent() {
@@ -78,6 +94,34 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 			isLast = true
 		}
 	}
+}
+
+// admitReceiptWait counts a waiting receipt among the client's waits and the node's held connections, until release is called.
+func (s *Server) admitReceiptWait(sender client) (release func(), err error) {
+	releaseWait, err := s.limits.admitWait(sender)
+	if err != nil {
+		return nil, err
+	}
+	releaseConnection := s.limits.holdConnection()
+	return func() {
+		releaseConnection()
+		releaseWait()
+	}, nil
+}
+
+// countProofRecords returns the work of encoding the transactions in receipt.
+func countProofRecords(receipt *api.Receipt) (recordCount int) {
+	const bytesPerRecord = 256
+	proofs := []*api.InclusionProof{receipt.Transaction, receipt.Conflict, receipt.Payment}
+	if receipt.Outcome != nil {
+		proofs = append(proofs, &receipt.Outcome.Batch)
+	}
+	for _, proof := range proofs {
+		if proof != nil {
+			recordCount += len(proof.Leaf) / bytesPerRecord
+		}
+	}
+	return recordCount
 }
 
 // buildReceipt proves the parts that findParts has located. A failure is an error only for a part that the client needs.

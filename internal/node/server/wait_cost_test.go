@@ -120,3 +120,21 @@ func TestUpdateBetweenBlocksVisitsOnlyChangedTags(t *testing.T) {
 		}
 	})
 }
+
+func TestReceiptFromTheNodesBlocksCostsOneUnitAndItsWaitIsCounted(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		withdrawal := signSellerOperation(0, sellerWithdrawal)
+		n.publishSigned(withdrawal)
+		for range ledger.FinalityDepth {
+			n.publishSigned()
+		}
+		n.server.limits.requestRate = newClientRate(1, 1)
+		path := fmt.Sprintf("/v1/transactions/%s/receipt?until=payment&timeout_ms=1000", withdrawal.ComputeID())
+		responses := []*openResponse{n.startRequest(path, nil), n.startRequest(path, nil)}
+		require.Equal(t, 2, n.server.limits.heldConnections.Load())
+		for _, response := range responses {
+			require.Equal(t, true, readNext[api.Receipt](response).Transaction != nil)
+		}
+		require.Equal(t, 0, n.server.limits.heldConnections.Load())
+	})
+}
