@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
@@ -13,9 +12,6 @@ import (
 
 // GenesisFormatVersion is the value of Genesis.Version.
 const GenesisFormatVersion = 1
-
-// typicalAmountBytes exceeds the mean encoded size of a balance.
-const typicalAmountBytes = 4
 
 // Genesis is the state of the exchange after the ledger block Start. Amounts are in base units.
 type Genesis struct {
@@ -36,6 +32,8 @@ type Genesis struct {
 	// Allocations are the initial exchange balances. Bonds are in addition to them. The
 	// allocations of a coin must sum to custody's ledger balance at Start.
 	Allocations []Allocation `json:"allocations"`
+	// packedAllocations is nil before PackAllocations, and then has the encoding that ComputeHash hashes.
+	packedAllocations []byte
 }
 
 // Custody describes the custody account at the start block.
@@ -119,11 +117,7 @@ func (g *Genesis) ComputeHash() ledger.Hash {
 		buffer = append(append(buffer, operator.Owner[:]...), operator.SigningKey[:]...)
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, operator.Bond), operator.Endpoint)
 	}
-	buffer = codec.AppendCount(buffer, len(g.Allocations))
-	buffer = slices.Grow(buffer, len(g.Allocations)*(ledger.AddressSize+typicalAmountBytes*g.CountPrimaryAssets()))
-	for _, allocation := range g.Allocations {
-		buffer = codec.AppendUints(append(buffer, allocation.Owner[:]...), allocation.Balances)
-	}
+	buffer = g.appendAllocations(buffer)
 	fields := [][]byte{appendProfile(buffer, g.Profile())}
 	if g.HasListings() {
 		fields = append(fields, g.AppendListings(nil))

@@ -152,7 +152,7 @@ func (g *Genesis) ComputeSupplies() []uint64 {
 	for _, operator := range g.Operators {
 		addSupply(int(g.BondAsset), operator.Bond)
 	}
-	for _, allocation := range g.Allocations {
+	for allocation := range g.AllAllocations() {
 		for asset, amount := range allocation.Balances {
 			addSupply(asset, amount)
 		}

@@ -12,5 +12,5 @@ func (g *Genesis) ComputeRecordCountMax(ceiling Parameter) int {
 	if !g.Parameters.GetRules().BoundsResources {
 		return math.MaxInt32
 	}
-	return int(g.Parameters[ceiling]) + len(g.Allocations) + recordCountSlack
+	return int(g.Parameters[ceiling]) + g.CountAllocations() + recordCountSlack
 }

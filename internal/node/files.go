@@ -49,6 +49,7 @@ func (p *process) loadFiles() (err error) {
 	for index, key := range p.keys {
 		p.keys[index] = key.DeriveSigningKey(p.genesis.ChainID)
 	}
+	p.genesis.PackAllocations() // After a relaunch they are every account.
 	p.genesisHash = p.genesis.ComputeHash()
 	if expected := p.Config.GenesisHash; expected != "" && !strings.EqualFold(expected, p.genesisHash.String()) {
 		return fmt.Errorf("%s has hash %s, but genesis_hash is %s", p.Config.GenesisFile, p.genesisHash, expected)

@@ -132,9 +132,9 @@ func New(genesis *protocol.Genesis) *State {
 	s.adoptCatalog()
 	s.book = book.New(len(s.markets))
 	s.outbox = payout.NewOutbox(genesis)
-	s.accounts.idByOwner.Reserve(len(genesis.Allocations))
+	s.accounts.idByOwner.Reserve(genesis.CountAllocations())
 	var balances []storedBalance
-	for _, allocation := range genesis.Allocations {
+	for allocation := range genesis.AllAllocations() {
 		balances = balances[:0]
 		for asset, amount := range allocation.Balances {
 			if amount > 0 {
