@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/internal/core/book"
 	"github.com/kaldera-market/kaldera/internal/core/dense"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -29,8 +30,9 @@ type Snapshot struct {
 	Checkpoint protocol.Checkpoint
 
 	state *State
-	// prefix is the encoding of everything that precedes the accounts.
+	// prefix is the encoding of everything that precedes the outbox.
 	prefix []byte
+	outbox *payout.Snapshot
 	// controlsPrefix is the encoding of what lies between the book and the control records.
 	controlsPrefix []byte
 
@@ -49,7 +51,7 @@ type Snapshot struct {
 // each Apply.
 func (s *State) CaptureSnapshot() *Snapshot {
 	prefix := protocol.AppendCheckpoint([]byte{snapshotFormatVersion}, s.checkpoint)
-	prefix = s.outbox.AppendTo(s.registry.AppendTo(s.appendScalars(prefix)))
+	prefix = s.registry.AppendTo(s.appendScalars(prefix))
 	var controlsPrefix []byte
 	if s.getRules().HasExtendedEncoding {
 		controlsPrefix = codec.AppendCount(s.appendExtension(nil), s.controls.recordCount)
@@ -58,7 +60,8 @@ func (s *State) CaptureSnapshot() *Snapshot {
 	return &Snapshot{
 		Checkpoint:     s.checkpoint,
 		state:          s,
-		prefix:         codec.AppendCount(prefix, s.accounts.count()),
+		prefix:         prefix,
+		outbox:         s.outbox.CaptureSnapshot(),
 		accounts:       newAccountView(s.accounts, s.accounts.getFormat(len(s.catalog.Assets), s.getRules().HasExtendedEncoding)),
 		book:           s.book.CaptureSnapshot(recordsPerPart),
 		controlsPrefix: controlsPrefix,
@@ -128,17 +131,22 @@ func (s *Snapshot) appendTrackedPart(buffer []byte, part int) ([]byte, error) {
 }
 
 func (s *Snapshot) countParts() int {
-	return 1 + s.accounts.countParts() + s.book.CountParts() + 1 + s.controls.CountParts()
+	return 1 + s.outbox.CountParts() + 1 + s.accounts.countParts() + s.book.CountParts() + 1 + s.controls.CountParts()
 }
 
 func (s *Snapshot) appendPart(buffer []byte, part int) []byte {
-	firstBookPart := 1 + s.accounts.countParts()
+	accountCountPart := 1 + s.outbox.CountParts()
+	firstBookPart := accountCountPart + 1 + s.accounts.countParts()
 	controlsPrefixPart := firstBookPart + s.book.CountParts()
 	switch {
 	case part == 0:
 		return append(buffer, s.prefix...)
+	case part < accountCountPart:
+		return s.outbox.AppendPart(buffer, part-1)
+	case part == accountCountPart:
+		return codec.AppendCount(buffer, s.accounts.accountCount)
 	case part < firstBookPart:
-		return s.accounts.appendPart(buffer, part-1)
+		return s.accounts.appendPart(buffer, part-accountCountPart-1)
 	case part < controlsPrefixPart:
 		return s.book.AppendPart(buffer, part-firstBookPart)
 	case part == controlsPrefixPart:

@@ -1,6 +1,8 @@
 package payout
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/codec"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -25,15 +27,53 @@ func (o *Outbox) ComputeHash() ledger.Hash {
 
 // AppendTo appends the encoding of the outbox to buffer, for a snapshot.
 func (o *Outbox) AppendTo(buffer []byte) []byte {
-	buffer = o.appendCounters(buffer)
-	for _, batch := range o.outstanding {
-		buffer = batch.appendTo(buffer)
+	snapshot := o.CaptureSnapshot()
+	for part := range snapshot.CountParts() {
+		buffer = snapshot.AppendPart(buffer, part)
 	}
-	buffer = codec.AppendCount(buffer, len(o.queue.byID))
-	for e := range o.queue.scanEntries {
+	return buffer
+}
+
+// entriesPerPart queued payouts take as long to encode as a full batch.
+const entriesPerPart = ledger.TransfersPerBlockMax
+
+// Snapshot is an Outbox as it was at CaptureSnapshot. It shares the batches and the queued payouts, which are immutable.
+type Snapshot struct {
+	counters, deferrals []byte
+	batches             []*Batch
+	entries             []*entry
+}
+
+// CaptureSnapshot encodes no batch and no queued payout.
+func (o *Outbox) CaptureSnapshot() *Snapshot {
+	return &Snapshot{
+		counters: o.appendCounters(nil), deferrals: o.appendDeferrals(nil, false), batches: o.outstanding,
+		entries: slices.AppendSeq(make([]*entry, 0, len(o.queue.byID)), o.queue.scanEntries),
+	}
+}
+
+// CountParts returns the number of parts of the encoding.
+func (s *Snapshot) CountParts() int { return 1 + len(s.batches) + len(s.entries)/entriesPerPart + 1 }
+
+// AppendPart appends one part of the encoding.
+func (s *Snapshot) AppendPart(buffer []byte, part int) []byte {
+	if part == 0 {
+		return append(buffer, s.counters...)
+	}
+	if part <= len(s.batches) {
+		return s.batches[part-1].appendTo(buffer)
+	}
+	first := (part - 1 - len(s.batches)) * entriesPerPart
+	if first == 0 {
+		buffer = codec.AppendCount(buffer, len(s.entries))
+	}
+	for _, e := range s.entries[first:min(first+entriesPerPart, len(s.entries))] {
 		buffer = e.appendTo(buffer)
 	}
-	return o.appendDeferrals(buffer, false)
+	if part == s.CountParts()-1 {
+		buffer = append(buffer, s.deferrals...)
+	}
+	return buffer
 }
 
 func (o *Outbox) appendCounters(buffer []byte) []byte {
