@@ -51,7 +51,7 @@ func encodeRecord(source record) []byte {
 
 func FuzzIndexLog(f *testing.F) {
 	extractor := newExtractor(replaytest.NewGenesis(1, 0), newReplacementBlock(rand.New(rand.NewPCG(1, 0)), 1, 3))
-	f.Add(new(indexBuilder).indexBlock(extractor, extractor.extractRecords()).frames[ClassTrades].entries)
+	f.Add(new(indexBuilder).indexBlock(extractor, extractor.extractRecords()).frames[ClassTrades].entries[0])
 	f.Fuzz(func(t *testing.T, log []byte) {
 		recovered := segment{class: ClassTrades, firstHeight: 1}
 		recovered.indexLog(log)

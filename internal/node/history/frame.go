@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -22,8 +23,10 @@ const (
 	entryHeaderBytes = 8
 	// entryBytesMax exceeds the entry of the largest transaction.
 	entryBytesMax = 4 << 20
-	// keptBufferBytesMax keeps one large block from enlarging a frameBuilder permanently.
-	keptBufferBytesMax = 32 << 20
+	// A frameBuilder copies its buffer at this length, so no block makes it copy or hold more at once.
+	chunkBytesMin = 4 << 20
+	// keptKeyCountMax keeps one large block from enlarging a frameBuilder permanently.
+	keptKeyCountMax = 1 << 20
 )
 
 var (
@@ -62,23 +65,58 @@ func decodeEntry(encoded []byte) (decoded entry, size int, err error) {
 
 // frame is the entries of one class and one block, which end with its commit, and their index.
 type frame struct {
-	entries []byte
+	entries chunkedLog
 	keys    memoryRun
+}
+
+// chunkedLog is the concatenation of its chunks.
+type chunkedLog [][]byte
+
+func (l chunkedLog) countBytes() (byteCount int) {
+	for _, chunk := range l {
+		byteCount += len(chunk)
+	}
+	return byteCount
+}
+
+// ReadAt implements io.ReaderAt.
+func (l chunkedLog) ReadAt(buffer []byte, offset int64) (count int, _ error) {
+	for _, chunk := range l {
+		skippedCount := min(offset, int64(len(chunk)))
+		offset -= skippedCount
+		if count += copy(buffer[count:], chunk[skippedCount:]); count == len(buffer) {
+			return count, nil
+		}
+	}
+	return count, io.EOF
+}
+
+func (l chunkedLog) writeTo(output io.Writer) (err error) {
+	for index := 0; index < len(l) && err == nil; index++ {
+		_, err = output.Write(l[index])
+	}
+	return err
 }
 
 // frameBuilder encodes a frame. The zero value is empty.
 type frameBuilder struct {
 	coder
-	keys []indexKey
+	// chunks precede the coder's buffer, and have chunkedBytes bytes.
+	chunks       chunkedLog
+	chunkedBytes int
+	keys         []indexKey
 }
 
 func (b *frameBuilder) addEntry(t table, subject []byte, position Position, value record) {
-	offset := len(b.buffer)
+	if len(b.buffer) >= chunkBytesMin {
+		b.finishChunk()
+	}
+	offset := b.chunkedBytes + len(b.buffer)
 	b.buffer = append(binary.LittleEndian.AppendUint64(b.buffer, 0), byte(t), byte(len(subject)))
 	b.buffer = append(b.buffer, subject...)
 	b.buffer = codec.AppendUint(codec.AppendUint(b.buffer, position.Height), uint64(position.Index))
 	value.codeFields(&b.coder)
-	encoded := b.buffer[offset:]
+	encoded := b.buffer[offset-b.chunkedBytes:]
 	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(encoded[4:], crc32.Checksum(encoded[entryHeaderBytes:], castagnoli))
 	if group, isGroup := value.(*orderGroup); isGroup {
@@ -88,12 +126,18 @@ func (b *frameBuilder) addEntry(t table, subject []byte, position Position, valu
 	}
 }
 
+func (b *frameBuilder) finishChunk() {
+	b.chunks, b.chunkedBytes = append(b.chunks, slices.Clone(b.buffer)), b.chunkedBytes+len(b.buffer)
+	b.buffer = b.buffer[:0]
+}
+
 // takeFrame returns a copy of the frame and empties b.
 func (b *frameBuilder) takeFrame() frame {
-	taken := frame{entries: slices.Clone(b.buffer), keys: sortKeys(b.keys)}
-	b.buffer, b.keys = b.buffer[:0], b.keys[:0]
-	if cap(b.buffer) > keptBufferBytesMax {
-		*b = frameBuilder{}
+	b.finishChunk()
+	taken := frame{entries: b.chunks, keys: sortKeys(b.keys)}
+	b.chunks, b.chunkedBytes, b.keys = nil, 0, b.keys[:0]
+	if cap(b.keys) > keptKeyCountMax {
+		b.keys = nil
 	}
 	return taken
 }

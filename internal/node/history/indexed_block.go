@@ -23,7 +23,7 @@ type indexedBlock struct {
 func (b *indexedBlock) getSize() int {
 	sizeBytes := 1024
 	for _, frame := range b.frames {
-		sizeBytes += cap(frame.entries) + 8*cap(frame.keys)
+		sizeBytes += frame.entries.countBytes() + 8*cap(frame.keys)
 	}
 	return sizeBytes
 }

@@ -103,7 +103,7 @@ func applyLadderBlock(network *historytest.Network, random *rand.Rand, ladderCou
 
 func computeStoredBytes(block *indexedBlock) (sizeBytes int) {
 	for _, frame := range block.frames {
-		sizeBytes += len(frame.entries) + 8*len(frame.keys)
+		sizeBytes += frame.entries.countBytes() + 8*len(frame.keys)
 	}
 	return sizeBytes
 }

@@ -143,7 +143,7 @@ func (s scanner) scanRecent() bool {
 	for _, block := range iterateInOrder(s.recent.blocks, s.isAscending) {
 		if s.overlapsHeights(block.Height, block.Height) {
 			frame := &block.frames[s.table.getClass()]
-			if !s.scanRun(frame.keys, processSeed, bytes.NewReader(frame.entries)) {
+			if !s.scanRun(frame.keys, processSeed, frame.entries) {
 				return false
 			}
 		}

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -59,14 +60,14 @@ func (s *segment) appendBlock(options *Options, block *indexedBlock) (*segment, 
 	if err != nil {
 		return nil, err
 	}
-	_, writeErr := file.WriteAt(added.entries, int64(s.logBytes))
+	writeErr := added.entries.writeTo(io.NewOffsetWriter(file, int64(s.logBytes)))
 	if err := cmp.Or(writeErr, file.Close()); err != nil {
 		return nil, err
 	}
 	next := *s
 	next.lastHeight, next.lastTimestampMs = block.Height, block.TimestampMs
 	next.runs = appendRun(s.runs, added.keys, s.logBytes)
-	next.logBytes += uint64(len(added.entries))
+	next.logBytes += uint64(added.entries.countBytes())
 	next.keyCount += uint64(len(added.keys))
 	if s.class == ClassTrades {
 		next.candles = s.candles.addBlock(block.TimestampMs, block.candles)
