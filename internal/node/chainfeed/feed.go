@@ -19,6 +19,7 @@ const forkTimeout = time.Second
 type Feed struct{ subscriptions []*Subscription }
 
 // Subscribe must precede the first Publish. weightMax bounds the blocks that wait, as the sum of their event.Block.ComputeWeight.
+// One block counts for at most half of it.
 func (f *Feed) Subscribe(weightMax int) *Subscription {
 	added := &Subscription{published: wait.NewSignal(), weightMax: weightMax}
 	f.subscriptions = append(f.subscriptions, added)
@@ -127,9 +128,15 @@ func (s *Subscription) pushBlock(block *Block) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.blocks = append(s.blocks, block)
-	s.weight += block.ComputeWeight()
+	s.weight += s.computeWeight(block)
 	s.dropOldest(s.weightMax)
 	s.published.Send()
+}
+
+// computeWeight lets one block of any size wait with the light ones after it. To recover a lost block, the history needs a
+// second copy of the state, which takes more memory than that block.
+func (s *Subscription) computeWeight(block *Block) int {
+	return min(block.ComputeWeight(), 1+s.weightMax/2)
 }
 
 // TrimBacklog applies a lower weightMax once. Any goroutine may call it.
@@ -148,6 +155,6 @@ func (s *Subscription) dropOldest(weightMax int) {
 func (s *Subscription) popBlock() *Block {
 	oldest := s.blocks[0]
 	s.blocks[0], s.blocks = nil, s.blocks[1:]
-	s.weight -= oldest.ComputeWeight()
+	s.weight -= s.computeWeight(oldest)
 	return oldest
 }

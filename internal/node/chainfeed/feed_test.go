@@ -58,6 +58,24 @@ func TestSlowConsumerLosesOnlyItsOwnBlocks(t *testing.T) {
 	require.Equal(t, "height 17, reverted 0, reset true, final 15", describeUpdate(update))
 }
 
+// CORE-170: the history lost the eviction of a whole book to the light blocks after it, and loaded a second state.
+func TestOnlyOneBlockAboveTheBoundWaitsWithLightBlocks(t *testing.T) {
+	const weightMax = 1_000
+	for heavyCount, expectedHeight := range map[uint64]uint64{1: 1, 2: 2} {
+		var feed Feed
+		subscription := feed.Subscribe(weightMax)
+		for height := uint64(1); height <= 20; height++ {
+			block := newTestBlock(height, 'a', 'a')
+			if height <= heavyCount {
+				block.OperationCount = 2 * weightMax
+			}
+			feed.Publish(block)
+		}
+		update, _ := subscription.Next(t.Context())
+		require.Equal(t, expectedHeight, update.Height)
+	}
+}
+
 func TestFollowerGetsABlockOnceItsPredecessorHasHandledIt(t *testing.T) {
 	var feed Feed
 	first := feed.Subscribe(0)

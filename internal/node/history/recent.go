@@ -39,17 +39,17 @@ func (r *recentBlocks) addBlock(block *indexedBlock) *recentBlocks {
 }
 
 // trimBlocks drops the oldest final blocks while they are saved or the final ones exceed sizeBytesMax.
-// It is called before r is published.
+// One block counts for at most half of that, because its backfill would take more memory. It is called before r is published.
 func (r *recentBlocks) trimBlocks(sizeBytesMax int) {
 	final, sizeBytes := r.getFinalBlocks(), 0
 	for _, block := range final {
-		sizeBytes += block.getSize()
+		sizeBytes += min(block.getSize(), sizeBytesMax/2)
 	}
 	for ; len(final) > 0; final = final[1:] {
 		if !final[0].isSaved.Load() && (sizeBytes <= sizeBytesMax || len(final) <= backlogBlocksMin) {
 			return
 		}
-		sizeBytes -= final[0].getSize()
+		sizeBytes -= min(final[0].getSize(), sizeBytesMax/2)
 		r.blocks[0], r.blocks = nil, r.blocks[1:]
 	}
 }
