@@ -256,6 +256,12 @@ func setTaker(timeInForce protocol.TimeInForce) func(*protocol.PlaceOrder) {
 	}
 }
 
+// setLargeFillOrKill makes order an ask that no thousand bids fill.
+func setLargeFillOrKill(order *protocol.PlaceOrder) {
+	order.Side = protocol.Sell
+	setTaker(protocol.FillOrKill)(order)
+}
+
 // setReachedStop gives order a trigger that any quote of its side near marketPrice reaches.
 func setReachedStop(order *protocol.PlaceOrder) {
 	order.Type, order.TriggerPrice = protocol.StopOrder, [...]uint64{protocol.Buy: order.Price / 4, protocol.Sell: 4 * order.Price}[order.Side]
@@ -382,6 +388,12 @@ func BenchmarkSustainedBlocks(b *testing.B) {
 		{"fills", []loadShare{{c.newLadderSource(crossing, 20), 100}}},
 		{"stops", []loadShare{{c.newOrderSource(crossing, setReachedStop), 66}, {c.newLadderSource(scattered, 200), 34}}},
 		{"swaps", []loadShare{{c.newSwapSource(crossing, 1), 40}, {c.newLadderSource(dust, 20), 60}}},
+		// More stops become due than a block executes, until they fill the book.
+		{"due_stops", []loadShare{{c.newOrderSource(orderShape{0, activeTraderCount, 1, 1, marketPrice / 2, 200}, setReachedStop), 99}, {c.newMakerSource(), 1}}},
+		// The first FOK orders use up the failed visits, so that the others need the priority cache, which the ladders must update.
+		{"priority_cache", []loadShare{{c.newOrderSource(orderShape{0, activeTraderCount, 1, 1, 1, 1 << 25}, setLargeFillOrKill), 25}, {c.newLadderSource(orderShape{0, 8, 1, 1, 20_000, 1_000}, 200), 75}}},
+		// The bids fill the limit, and each near one displaces distant ones.
+		{"displacement", []loadShare{{c.newLadderSource(orderShape{0, allTokenTraderCount, primaryMarketCount, 1, marketPrice / 2, 50_000}, 20), 100}}},
 	} {
 		b.Run(mix.name, func(b *testing.B) { c.timeMix(b, mix.shares) })
 	}
