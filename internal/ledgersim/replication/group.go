@@ -94,6 +94,7 @@ type Group struct {
 
 // Open loads the Raft log and binds the replica's address. Start begins to replicate.
 func Open(config Config) (*Group, error) {
+	config.Peers.isFast.Store(config.IsFast)
 	config.Disk = cmp.Or(config.Disk, new(diskspace.Monitor))
 	log, err := store.OpenRaftLog(cmp.Or(config.FileSystem, vfs.Default), config.Directory)
 	if err != nil {

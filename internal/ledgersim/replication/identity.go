@@ -105,13 +105,17 @@ func (p *Peers) selectServerConfig(hello *tls.ClientHelloInfo) (*tls.Config, err
 }
 
 // watchingListener accepts connections that selectServerConfig can bind to a key.
-type watchingListener struct{ net.Listener }
+type watchingListener struct {
+	net.Listener
+	peers *Peers
+}
 
 func (l watchingListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
+	l.peers.selectCongestionControl(socket)
 	return &acceptedConnection{Conn: socket}, nil
 }
 

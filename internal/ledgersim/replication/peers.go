@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -55,6 +54,8 @@ type Peers struct {
 	adopted    consensus.Members
 	// storage is set by Open.
 	storage *consensus.Storage
+	// isFast is Config.IsFast from Open on.
+	isFast atomic.Bool
 }
 
 // NewPeers does not connect.
@@ -112,10 +113,18 @@ func (p *Peers) describeRecipient(address string) string {
 func (p *Peers) dialReplica(ctx context.Context, network, address string) (net.Conn, error) {
 	socket, err := p.dialer.DialContext(ctx, network, address)
 	if err == nil {
-		// The options affect only speed, and the process warns at its start if the kernel refuses BBR.
-		_ = errors.Join(tcpsocket.LimitUnsentBytes(socket), tcpsocket.SelectCongestionControl(socket))
+		_ = tcpsocket.LimitUnsentBytes(socket) // It affects only speed.
+		p.selectCongestionControl(socket)
 	}
 	return socket, err
+}
+
+// selectCongestionControl ignores a refusal, about which the process warns at its start. In the fast profile, one of BBR's probes
+// would last for longer than a block's commit.
+func (p *Peers) selectCongestionControl(socket net.Conn) {
+	if tcpsocket.SelectCongestionControl(socket) == nil && p.isFast.Load() {
+		tcpsocket.SkipRoundTripProbes(socket)
+	}
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -182,8 +191,7 @@ func (p *Peers) serveListener(ctx context.Context, socket net.Listener, handler 
 	if err != nil {
 		return err
 	}
-	_ = tcpsocket.SelectCongestionControl(socket) // See dialReplica.
-	listener := tls.NewListener(watchingListener{socket}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.selectServerConfig})
+	listener := tls.NewListener(watchingListener{socket, p}, &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: p.selectServerConfig})
 	return httpserve.ServeWithLimit(ctx, listener, http.HandlerFunc(checkRecipient), connectionsMax, httpserve.GetNoLimit)
 }
 

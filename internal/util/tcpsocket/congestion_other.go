@@ -6,3 +6,6 @@ import "io"
 
 // SelectCongestionControl does nothing outside Linux.
 func SelectCongestionControl(io.Closer) error { return nil }
+
+// SkipRoundTripProbes does nothing outside Linux.
+func SkipRoundTripProbes(io.Closer) {}
