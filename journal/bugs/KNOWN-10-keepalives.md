@@ -29,3 +29,5 @@ looks like. G7 says to keep it, and L7 to replace it. Only the link's capacity t
 
 **Failed attempt.** A build that excused a full link for 3 s instead of 20, and 1 s after it instead of 5, replaced that leader in 5.8 s. But a burst of 120 MB
 on 4,000 connections then unseated a healthy leader in 2 of 2 runs, against 0 of 2. Any trader can send that, so the limits stay.
+
+**The bound.** The profile names only a link's least capacity, so it cannot tell the two cases apart either. `TestDatagramsKeepAnUnreachableLeaderOnlyForTheLongestCongestion` holds the 25 s after which such a leader is replaced.

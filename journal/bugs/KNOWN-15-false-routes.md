@@ -33,3 +33,8 @@ and its halt outlasts the outage, whereas the open case ends when one of those s
 
 Not tried: admitting a key as its operator's one successor if a signed block holds that owner's request to register it. That would not help an operator
 whose owner is new as well, and it would admit a key whose registration was rejected, which N13 does not allow.
+
+The fix of NODE-82 does not make the channel safe. It protects a node that has seen the later epoch, and the second case is a node that has seen nothing
+(`node82_peers_on_abandoned_branch.py --before-ledger` still fails). The channel would extend that open case from registered peers to anyone.
+
+`known15_unknown_operator.py --one-link` holds the best bound: as soon as one of the three signers reaches the ledger, all catch up and pay.

@@ -17,3 +17,12 @@ Without them, payouts took 11 to 17 blocks in 5 of 6 runs. With the first, reade
 But 12 healthy unlisted gateways then fell up to 15 blocks behind in 80 s, without any fault (LEDGER-66), so both commits are reverted.
 
 **Not tried.** A mirror that reads a signer's stream slowly uses that key's quota. It can delay that signer anyway, and the quota refills within 16 s of the signer's leaving.
+
+**Ways to measure a mirror's link**, none of which was built. By reasoning, each lets someone slow the mirror's healthy gateways, as LEDGER-66 did.
+
+| Signal for the replicas' window or pacer | Who could slow the mirror |
+|---|---|
+| Pings to its upstream | Anyone who fills the upstream's link. An upstream in the same data centre also sees no queue of the uplink. |
+| The acknowledgements of its signers | One faulty signer, at any mirror that has no other |
+| Those of all readers | Readers that drop packets, as in LEDGER-26 |
+| None: the profile's least rate | Nobody, but every mirror would be limited to that rate. |

@@ -20,3 +20,9 @@ The prototype was not kept, for two reasons.
 
 A specific signal would be each signer's own report that it fetched shards from the ledger. It needs a new field in every replica's and mirror's
 requests, and would still be one full block late. Only a limit that holds in advance meets the 2 blocks: about 25 MiB divided by the number of signers.
+
+**No delivery can fix it.** Without peer links, every byte that a signer gets has left a replica. On the reference network a threshold is 71 signers, which need 71 x 4 MiB = 298 MB
+of each incompressible block. Three links of 100 Mbit/s carry 113 MB in an interval. So the lag grows whatever the order, coding or schedule, unless the cap is lower in advance,
+and that would take three quarters or more of the capacity from every healthy network.
+
+`known2_partition_under_filler.py --small-blocks` holds the bound that an operator can choose: with 25 signers and 1 MiB, each payout takes 2 blocks.

@@ -3,11 +3,13 @@
 
 Three signers of four are down while the fourth operator replaces its lost key and moves to another port. They return without a
 ledger connection. Trigger: they lack the block with the new key. --control stops them only after that block.
+--one-link then gives one of them its ledger connection back, which must end the outage.
 """
 import shutil
+import sys
 
 from cluster import POLL_SECONDS, Cluster
-from script_support import BINARY, IS_CONTROL, exit_with_verdict, wait_until
+from script_support import BINARY, IS_CONTROL, exit_with_verdict, run_command, wait_until
 
 cluster = Cluster(gateway_count=1, interval="1s").start_all()
 relayed_nodes: list[str] = cluster.nodes[1:]
@@ -31,6 +33,9 @@ for name in relayed_nodes:
     if not IS_CONTROL:
         cluster.start_host(name)
 assert wait_until(lambda: all(cluster.get_json(name, "/v1/status") for name in relayed_nodes), 60, POLL_SECONDS), "the signers did not start"
+if "--one-link" in sys.argv:
+    cluster.wait_for_height(cluster.get_height() + 10)
+    run_command("ip", "netns", "exec", relayed_nodes[0], "nft", "delete", "table", "ip", "fault")
 status, _ = cluster.run_client("trader.key", ["gateway0"], "withdraw", 1, "COIN", "--timeout", "30s")
 assert cluster.processes["moved"].poll() is None, "the moved node has exited"
 heights: list[int] = [cluster.get_json(name, "/v1/status")["height"] for name in relayed_nodes]
