@@ -1,0 +1,39 @@
+# Passing a block on within a region
+
+## Problem
+
+At the peak of `fast`, 45% of the payouts took 1 block ([time-breakdown.md](time-breakdown.md#fifth-table)). A block reached half of the signers after 133 ms, where round trips explain 42.
+It has about 270 kB after compression, and a follower sent 30 copies over one link of 1 Gbit/s. The copies share the link, so all end together, after about 55 ms. The region's gateways wait behind them.
+
+A threshold needs nearly all signers of A, B and D, because those of C are 75 ms from the leader. So a design must not leave any few of them late.
+
+## Options
+
+The times are computed, from a follower's publication to its last signer.
+
+| Option | Time | A faulty forwarder | Verdict |
+|---|---|---|---|
+| Whole copies | 58 ms | | Before |
+| Five signers get whole copies, and each serves four | 20 ms | Delays four others until a timeout, and five late signers miss the block | Not built |
+| The same, and the replica still sends every copy afterwards | 20 ms | Delays four others to 58 ms | Not built. It keeps the replica's load. |
+| All 100 of the existing shards, divided among the region | 13 ms | Costs nothing, up to half | Not built. It needs 96 messages to each node for each block, and the nodes must agree on who is near. |
+| **The replica signs a manifest of its own, whose owners are its near streams** | 12 ms | The same | Chosen |
+
+The replica is the one party that knows who streams from it, and the kernel tells it their round trips. So no node declares a region, and no protocol maintains a group: each manifest names its own.
+
+- **Repair is one whole fetch after 60 ms.** Progress does not extend that, so owners that trickle gain nothing. If over half of a replica's signers are faulty, each block is 60 ms later than before regional shards.
+- **The manifest has its own signature domain**, and a node ignores one that does not name it. Otherwise a peer could fill a node's three manifests for a block with those of other regions.
+- **A block of 768 KiB or more has both kinds of shards.** Signers behind a mirror, far from a replica, or of an earlier release need the others' shards. That doubles a signer's traffic under a filler.
+- **Small blocks stay whole.** The ordinary load's 25 copies take 11 ms.
+- **A fork's replacements** go as regional shards too, because the stream's decoder lacks the orphans for a difference. A split's branches go whole, because each has only half of the streams.
+
+## The rest of the path
+
+| Part | Finding |
+|---|---|
+| Sending a block before its commit | Not built. With the leader in A, the replicas of B, C and D know of the commit within 2 ms of their own sync. Only A's signers would gain, and a threshold waits for B and D as well. |
+| Compression | Each call allocated a new encoder of 9 MB, once for Raft and once for the streams. A pool took a call from 3.8, 3.9 and 3.8 ms to 2.5, 2.6 and 2.3 ms (`BenchmarkRegionalBlock`). |
+| Coding | 0.5 ms at the replica, and 0.5 ms more than a whole block at a signer |
+| The commit across regions | Its median is within 10 ms of the round trips in the emulation. Its tail came from [BBR's probes](round-trip-probes.md). |
+| Collectors | Left alone. Three are beside the leader, so a signature takes one trip. |
+| The block's cut-off | Left alone. The ledger does not know that a batch is due, and a later block delays every order. |
