@@ -32,7 +32,7 @@ The replica is the one party that knows who streams from it, and the kernel tell
 | Part | Finding |
 |---|---|
 | Sending a block before its commit | Not built. With the leader in A, the replicas of B, C and D know of the commit within 2 ms of their own sync. Only A's signers would gain, and a threshold waits for B and D as well. |
-| Compression | Each call allocated a new encoder of 9 MB, once for Raft and once for the streams. A pool took a call from 3.8, 3.9 and 3.8 ms to 2.5, 2.6 and 2.3 ms (`BenchmarkRegionalBlock`). |
+| Compression | Each call allocated a new encoder of 9 MB, once for Raft and once for the streams. A window that fits the content took a call from 4.5, 5.0 and 4.4 ms to 3.7, 3.4 and 3.5 ms (`BenchmarkRegionalBlock`). A pool of encoders gained as much, but their channels crash tests on a virtual clock. |
 | Coding | 0.5 ms at the replica, and 0.5 ms more than a whole block at a signer |
 | The commit across regions | Its median is within 10 ms of the round trips in the emulation. Its tail came from [BBR's probes](round-trip-probes.md). |
 | Collectors | Left alone. Three are beside the leader, so a signature takes one trip. |

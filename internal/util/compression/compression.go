@@ -2,26 +2,24 @@ package compression
 
 import (
 	"fmt"
-	"sync"
+	"math/bits"
 
 	"github.com/klauspost/compress/zstd"
 )
 
+// windowBytesMax is the default of zstd.SpeedFastest.
+const windowBytesMax = 4 << 20
+
 // The constructors fail only for an invalid option.
 var decoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true))
-
-// encoders saves each block the allocation of 9 MB, between its commit and its first byte.
-var encoders = sync.Pool{New: func() any {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true))
-	return encoder
-}}
 
 // Compress returns content as one single-segment Zstandard frame, which always declares its size. Each call has
 // its own encoder, so that none waits for another.
 func Compress(content []byte) []byte {
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
+	// The encoder allocates its whole window, which by default takes longer than compressing 200 kB.
+	windowBytes := min(max(1<<bits.Len(uint(len(content))), zstd.MinWindowSize), windowBytesMax)
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithSingleSegment(true), zstd.WithZeroFrames(true), zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(true))
 	return encoder.EncodeAll(content, make([]byte, 0, len(content)))
 }
 
