@@ -37,6 +37,7 @@ type Status struct {
 	Version       string           `json:"version"`
 
 	BlockIntervalMs *uint64 `json:"block_interval_ms,omitempty" doc:"As in /v1/network, but absent if unknown. The ledger may restart with another."`
+	BlockDelayMs    *uint64 `json:"block_delay_ms,omitempty" doc:"By how much the outcomes of recent blocks were repeatedly later than this node's earliest. Absent if unknown."`
 }
 
 // Halt is the evidence for which a node stopped.

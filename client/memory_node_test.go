@@ -84,6 +84,9 @@ type memoryNode struct {
 	connectionCount, creditBytes atomic.Int64
 	// busyHeartbeatMs is the HeartbeatMs of its streams' status.
 	busyHeartbeatMs atomic.Uint64
+	// isSlow is the IsSlow of that status, and openCount counts the streams that have not ended.
+	isSlow          atomic.Bool
+	openCount       atomic.Int64
 	lastTransaction atomic.Pointer[[]byte]
 }
 
@@ -94,6 +97,8 @@ type memoryNodes struct {
 	responseDelay time.Duration
 	// hasStreams is set unless the nodes refuse the trader stream, like those of 5461ec3.
 	hasStreams bool
+	// greetedIntervalMs is the BlockIntervalMs of the nodes' greetings.
+	greetedIntervalMs uint64
 	// genesisHash is that of the nodes' greetings and statuses. ignoresGenesisHeader makes them behave like those of 699c950e.
 	genesisHash          ledger.Hash
 	ignoresGenesisHeader bool

@@ -71,6 +71,8 @@ func (m *memoryNodes) serveStream(request *http.Request, node *memoryNode) (*htt
 
 func (s *memoryStream) run() {
 	defer s.socket.CloseNow()
+	s.node.openCount.Add(1)
+	defer s.node.openCount.Add(-1)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	hasRequests := make(chan struct{}, 1)
@@ -83,7 +85,8 @@ func (s *memoryStream) run() {
 			}
 		}
 	}()
-	message := require.Value((&traderstream.Greeting{Version: traderstream.Version, GenesisHash: s.genesisHash, HeartbeatMs: testStreamHeartbeatMs}).Encode())
+	greeting := traderstream.Greeting{Version: traderstream.Version, GenesisHash: s.genesisHash, HeartbeatMs: testStreamHeartbeatMs, BlockIntervalMs: s.greetedIntervalMs}
+	message := require.Value(greeting.Encode())
 	for err := s.socket.Write(ctx, websocket.MessageBinary, message); err == nil; err = cmp.Or(err, ctx.Err()) {
 		s.base.mutex.Lock()
 		changed, height := s.base.changed, s.base.simulator.Head().Height
@@ -126,7 +129,9 @@ func (s *memoryStream) buildUpdate(ctx context.Context, behavior nodeBehavior, h
 	update := &traderstream.Update{
 		IsStale: behavior == stale, Height: height, FinalHeight: ledger.ComputeFinalHeight(height), NextUpdateMs: 15_000, SignedHead: s.getSignedHead(),
 		CreditLimitBytes: uint64(cmp.Or(s.node.creditBytes.Load(), 1<<30)),
-		Status:           require.Value(json.Marshal(traderstream.Status{State: api.StateLive, RulesVersion: s.rulesVersion.Load(), HeartbeatMs: s.node.busyHeartbeatMs.Load()})),
+		Status: require.Value(json.Marshal(traderstream.Status{
+			State: api.StateLive, RulesVersion: s.rulesVersion.Load(), HeartbeatMs: s.node.busyHeartbeatMs.Load(), IsSlow: s.node.isSlow.Load(),
+		})),
 	}
 	for tag, w := range s.waits {
 		if behavior == hasMovedPrices && w.flags&traderstream.FlagPriceGuard != 0 {

@@ -1,6 +1,10 @@
 package client
 
-import "context"
+import (
+	"context"
+
+	"github.com/kaldera-market/kaldera/client/internal/transport"
+)
 
 // Connect reads the account and starts to open the trader stream, which the first call otherwise does. That call then needs no
 // read, so a program that starts many Traders can spread their cost. As after a call, the Trader then keeps the sequence numbers.
@@ -17,7 +21,7 @@ func (s *Sender) connectStream() error {
 	if s.isClosed {
 		return ErrClosed
 	}
-	if stream, isStream := s.getLink(s.client.caller.GetSelected()).(interface{ Connect() }); isStream {
+	if stream, isStream := s.getLink(s.client.caller.GetSelected()).(transport.Stream); isStream {
 		stream.Connect()
 	}
 	return nil

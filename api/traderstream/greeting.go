@@ -68,4 +68,6 @@ type Status struct {
 	RulesVersion uint64 `json:"rules_version,omitempty"`
 	// HeartbeatMs replaces that of the Greeting while the node is busy, and is otherwise 0.
 	HeartbeatMs uint64 `json:"heartbeat_ms,omitempty"`
+	// IsSlow asks the client to compare the node with its others, and to close the stream if it selects one of those.
+	IsSlow bool `json:"slow,omitempty"`
 }

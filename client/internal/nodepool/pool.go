@@ -31,6 +31,7 @@ type Pool struct {
 	hasAnswered  atomic.Bool
 	pauseTime    timestamp
 	isLoopback   bool
+	comparisons  comparisonSchedule
 	// profile is a ledger.Profile.
 	profile atomic.Uint32
 }

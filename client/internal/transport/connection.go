@@ -49,6 +49,8 @@ type follow struct {
 	isWritten, isIncluded bool
 	// writeTime is zero once it has had a statement, and unless it has traderstream.FlagMempool.
 	writeTime time.Time
+	// addTime is zero after its first inclusion.
+	addTime time.Time
 }
 
 // connection is one WebSocket of a stream, whose mutex guards it.
@@ -83,6 +85,10 @@ type connection struct {
 	// status is nil before the first update.
 	status  *traderstream.Status
 	isStale bool
+
+	detector slowNodeDetector
+	// isRetired is set by Stream.Retire.
+	isRetired bool
 }
 
 func startConnection(s *stream) *connection {
@@ -111,7 +117,7 @@ func (f *follow) getCreditBytes(sizeBytes int) uint64 {
 
 func (c *connection) addFollow(link *streamLink, transaction *Transaction) {
 	c.lastTag++
-	added := &follow{Transaction: transaction, link: link, tag: c.lastTag}
+	added := &follow{Transaction: transaction, link: link, tag: c.lastTag, addTime: time.Now()}
 	c.follows[added.tag], link.follows[added.ID], c.activeLinks[link] = added, added, true
 	c.queue, c.usedCreditBytes = append(c.queue, added), c.usedCreditBytes+added.getCreditBytes(added.SizeBytes)
 	if c.queuedBytes += added.getCreditBytes(added.SizeBytes); added.IsUrgent {
@@ -230,6 +236,7 @@ func (c *connection) open(ctx context.Context) (*websocket.Conn, error) {
 	// A handshake takes at least two round trips, unless it reuses an idle connection.
 	c.roundTripTime, c.heartbeat = min(time.Since(startTime)/2, roundTripTimeMax), convertAnnouncedTime(greeting.HeartbeatMs)
 	c.responseTime, c.stream.upgradeTime = c.roundTripTime+c.heartbeat, time.Time{}
+	c.detector.blockInterval = convertAnnouncedTime(greeting.BlockIntervalMs)
 	return socket, nil
 }
 

@@ -82,11 +82,11 @@ type stream struct {
 	// catalog only names the markets of outcomes, which are the node's word anyway.
 	catalog *protocol.LatestCatalog
 	*networkState
-	// linkCount is guarded by the mutex of Streams.
-	linkCount int
 
 	// mutex also guards each connection and streamLink of the stream.
 	mutex sync.Mutex
+	// links holds the open Links. A change also needs the mutex of Streams.
+	links map[*streamLink]bool
 	// connection is nil until a Link needs one.
 	connection *connection
 	// upgradeTime, unless it is zero, means that the Links use HTTP. From then on, they also try to connect.
@@ -127,13 +127,17 @@ func (s *Streams) NewLink(caller nodepool.Caller, node int, network *api.Network
 	if s.streams[key] == nil {
 		s.streams[key] = &stream{
 			caller: caller, node: node, network: network, catalog: protocol.NewLatestCatalog(&network.Catalog), networkState: state,
+			links: map[*streamLink]bool{},
 		}
 	}
-	s.streams[key].linkCount++
-	return &streamLink{
+	link := &streamLink{
 		stream: s.streams[key], owner: s, handler: handler, follows: map[ledger.Hash]*follow{},
 		newFallback: func() Link { return newHTTPLink(caller, node, network.GenesisHash, blockInterval, handler) },
 	}
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.links[link] = true
+	return link
 }
 
 func (l *streamLink) usesHTTP() bool { return !l.upgradeTime.IsZero() }
@@ -258,7 +262,7 @@ func (l *streamLink) Close() {
 	if l.fallback != nil {
 		l.fallback.Close()
 	}
-	if l.linkCount--; l.linkCount == 0 {
+	if delete(l.links, l); len(l.links) == 0 {
 		if delete(l.owner.streams, streamKey{l.caller.GetURL(l.node), l.network.NetworkID}); l.connection != nil {
 			l.connection.cancel(nil)
 		}

@@ -43,6 +43,8 @@ type Handler interface {
 	// HandleFailure says that the Link no longer follows ids.
 	HandleFailure(ids []ledger.Hash, err error)
 	HandleCredit()
+	// HandleSlowNode says that nodepool.Pool.ReserveComparison has succeeded for the node.
+	HandleSlowNode()
 }
 
 // Transaction is what a Link needs of a transaction. It is constant.

@@ -69,6 +69,7 @@ func (r *updateReader) readUpdates(socket *websocket.Conn) error {
 		if r.callHandlers(update); err != nil {
 			return err
 		}
+		r.reportSlowNode()
 	}
 }
 
@@ -80,7 +81,9 @@ func (r *updateReader) applyUpdate(update *traderstream.Update) error {
 		}
 		r.stream.rulesVersion.Observe(status.RulesVersion, update.IsStale)
 		r.stream.mutex.Lock()
-		r.status, r.broadcastTime = status, time.Time{}
+		if r.status, r.broadcastTime = status, (time.Time{}); status.IsSlow {
+			r.detector.cause = nodepool.CauseRequest
+		}
 		r.responseTime = r.roundTripTime + max(r.heartbeat, convertAnnouncedTime(status.HeartbeatMs))
 		r.stream.mutex.Unlock()
 	}
@@ -215,6 +218,10 @@ func (r *updateReader) report(f *follow, progress api.TransactionProgress) {
 		return
 	}
 	r.progress[f.link], f.writeTime = append(r.progress[f.link], progress), time.Time{}
+	if progress.Outcome != nil && !f.addTime.IsZero() {
+		r.detector.recordInclusion(time.Since(f.addTime))
+		f.addTime = time.Time{}
+	}
 	if r.setIncluded(f, progress.Outcome != nil); progress.Stage == api.StageFinal || progress.Stage == api.StageRefused {
 		r.removeFollow(f)
 	}

@@ -77,6 +77,7 @@ func (s *Server) trackTransactions(ctx context.Context) {
 		}
 		panics.CatchAndLog(s.options.Logger, "track transactions", func() { s.gateway.AddBlock(updates...) })
 		s.traders.hub.WakeSessions()
+		s.observeBlockDelay(updates)
 		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.
 	}
 }

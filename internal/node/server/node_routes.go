@@ -70,6 +70,7 @@ func (s *Server) renderStatus() api.Status {
 		Settlement:    node.Settlement,
 		Detail:        cmp.Or(node.describeStaleness(), node.Detail),
 		HistoryHeight: s.getHistoryHeight(), History: s.history.GetCoverage(), Halt: node.Halt, Version: s.options.Version,
+		BlockDelayMs: s.getBlockDelayMs(),
 	}
 	if details := s.ledgerDetails.Load(); details != nil {
 		status.BlockIntervalMs = new(details.BlockIntervalMs)

@@ -111,6 +111,7 @@ type Server struct {
 	hub                                       *stream.Hub
 	limits                                    *clientLimits
 	policy                                    *admission.Policy
+	blockDelay                                priority.BlockDelayMeter
 	replayLag                                 admission.LagMeter
 	traders                                   traderStreams
 	delayProbe                                priority.DelayProbe

@@ -214,5 +214,7 @@ func (s *Server) buildSessionView() session.View {
 		status.Settlement = api.Settlement{State: api.SettlementPaying, PriceStale: node.Settlement.PriceStale, Closing: node.Settlement.Closing}
 	}
 	view.Status, _ = s.encodeOutput(status) // No field can fail.
+	status.IsSlow = true
+	view.SlowStatus, _ = s.encodeOutput(status)
 	return view
 }

@@ -49,7 +49,7 @@ class FakeSocket {
 
   sendGreeting(custodyAddress = CUSTODY_ADDRESS): void {
     const greeting = { version: 1, custody_address: custodyAddress, heartbeat_ms: HEARTBEAT_MS };
-    this.#deliver(Uint8Array.of(1), encodeBytes(JSON.stringify(greeting)));
+    this.#deliver(Uint8Array.of(1), encodeBytes(JSON.stringify({ ...greeting, block_interval_ms: 250 })));
   }
 
   /** Each statement is a list of integers. The update announces the silence of an idle connection. */
@@ -276,4 +276,54 @@ test("the status of a live stream activates the conditions of rules version 6", 
   const exchangeId = hex.encode(computeExchangeId(CUSTODY_ADDRESS) as Uint8Array);
   const cancels = fixture.submissions.slice(1).map(({ record }) => hex.encode(base64.decode(record.encoded)));
   expect(cancels.map((encoded) => encoded.includes(exchangeId))).toEqual([false, true]);
+});
+
+/** Makes the nodes a and b report statuses, and returns the URLs of the requests for those. */
+function stubStatuses(...statuses: object[]): string[] {
+  const [fetchOther, urls] = [fetch, [] as string[]];
+  vi.stubGlobal("fetch", (url: string, init?: RequestInit) => {
+    if (!url.endsWith("/v1/status")) return fetchOther(url, init);
+    urls.push(url);
+    return Response.json({ state: "live", height: 5, ...statuses[Number(url.startsWith("http://b"))] });
+  });
+  return urls;
+}
+
+async function requestComparison(socket: FakeSocket): Promise<void> {
+  socket.status = JSON.stringify({ state: "live", slow: true });
+  socket.sendUpdate(5, 1e6);
+  socket.status = "";
+  await vi.advanceTimersByTimeAsync(10);
+}
+
+test("a slow node keeps its transactions, and loses later calls once a faster one has connected", async () => {
+  stubStatuses({ block_delay_ms: 300 }, { block_delay_ms: 20 });
+  const fixture = new Fixture();
+  const slow = await fixture.connect();
+  await requestComparison(slow);
+  await fixture.startCall("order");
+  sockets[1].sendGreeting();
+  sockets[1].sendUpdate(5, 1e6);
+  await vi.advanceTimersByTimeAsync(100);
+  await fixture.startCall("cancel");
+  slow.sendUpdate(6, 1e6, createInclusion(1, 6), createInclusion(2, 6));
+  expect([slow.tags, sockets[1].tags, slow.isClosed]).toEqual([[1, 2], [1], false]);
+  slow.sendUpdate(8, 1e6);
+  expect(sockets.map(({ isClosed }) => isClosed)).toEqual([true, false]);
+  expect(fixture.submissions.map(({ state }) => state.status)).toEqual(["final", "final", "pending"]);
+});
+
+test.each([
+  ["is as late", { block_delay_ms: 700 }],
+  ["is a whole interval late", { block_delay_ms: 250 }],
+  ["claims nothing", {}],
+  ["is stale", { block_delay_ms: 0, stale: true }],
+  ["invents a height", { block_delay_ms: 900, height: 1000 }],
+  ["serves another exchange", { block_delay_ms: 0, genesis_hash: "00" }],
+])("a slow node stays selected if the other %s, and a repeated request costs nothing", async (_name, status) => {
+  const urls = stubStatuses({ block_delay_ms: 900 }, status);
+  const slow = await new Fixture().connect();
+  await requestComparison(slow);
+  await requestComparison(slow);
+  expect([sockets.length, urls.length]).toEqual([1, 4]);
 });

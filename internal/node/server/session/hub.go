@@ -39,9 +39,9 @@ type View struct {
 	// AsOf names the head of Branch, or the node's own while Branch is empty.
 	AsOf       api.AsOf
 	SignedHead []byte
-	// Status is the JSON form of a traderstream.Status.
-	Status      []byte
-	RulesDigest uint64
+	// Status is the JSON form of a traderstream.Status, and SlowStatus the same with IsSlow.
+	Status, SlowStatus []byte
+	RulesDigest        uint64
 	// Fill is the result of admission.MeasureFill for the head, and HasLagged that of admission.LagMeter.HasLagged.
 	Fill      float64
 	HasLagged bool
@@ -104,6 +104,8 @@ type Hub struct {
 	idle list.List
 	// scheduled lists the sessions of scheduleWake.
 	scheduled []*Session
+	// departureCount counts the calls of recordDeparture since the last RequestComparisons.
+	departureCount int
 }
 
 // NewHub returns a Hub without sessions.

@@ -50,6 +50,8 @@ type Session struct {
 	changed wait.Signal
 	// isScheduled is set from scheduleWake until the Hub sends changed.
 	isScheduled atomic.Bool
+	// comparisonTime, unless nil, is when Hub.RequestComparisons last selected the session.
+	comparisonTime atomic.Pointer[time.Time]
 	// idlePosition, unless nil, is the session's element of Hub.idle since idleTime. The Hub's mutex guards both.
 	idlePosition *list.Element
 	idleTime     time.Time
@@ -108,6 +110,7 @@ func (h *Hub) Serve(ctx context.Context, connection Connection, client Client) e
 	s.runUntilError(func() error { return s.readRequests(connection) })
 	writer.Wait()
 	s.releaseResources()
+	s.recordDeparture(time.Now())
 	return context.Cause(s.ctx)
 }
 

@@ -65,7 +65,8 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 	s.startJSONWaits()
 	b.pendingBytes, b.omittedBytes, b.hasUnsettled = s.shares.pendingBytes, s.shares.omittedBytes, s.shares.unsettledCount > 0
 	roomBytes := s.computeRoom(view, &b.waitSummary)
-	hasNewStatus := !bytes.Equal(view.Status, s.sent.status)
+	status := s.selectStatus(view, now)
+	hasNewStatus := !bytes.Equal(status, s.sent.status)
 	// Without credit, the finality of orders waits for the update that brings credit, which saves a busy node a third of its writes.
 	b.isDue = b.isDue || (s.sent.lacksFinality && roomBytes > 0)
 	if !b.isDue && now.Before(s.promiseTime) && !hasNewStatus && view.AsOf.Stale == s.sent.isStale && !s.credit.isWorthSending(roomBytes) {
@@ -93,9 +94,9 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 		update.SignedHead = view.SignedHead
 	}
 	if hasNewStatus {
-		update.Status = view.Status
+		update.Status = status
 	}
-	s.sent.status, s.sent.heartbeat, s.sent.isStale, s.sent.lacksFinality = view.Status, heartbeat, view.AsOf.Stale, false
+	s.sent.status, s.sent.heartbeat, s.sent.isStale, s.sent.lacksFinality = status, heartbeat, view.AsOf.Stale, false
 	return true
 }
 

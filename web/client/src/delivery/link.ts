@@ -27,6 +27,8 @@ export interface LinkHandler {
   /** The link no longer follows ids. */
   handleFailure(ids: string[], error: unknown): void;
   handleCredit(): void;
+  /** Returns the same sender's link to another node. */
+  getLink(node: number): Link;
 }
 
 /** Carries transactions and receipts. Nodes are indexes. */

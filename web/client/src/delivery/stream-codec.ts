@@ -31,12 +31,14 @@ export interface Greeting {
   network_id: string;
   custody_address: string;
   heartbeat_ms: number;
+  block_interval_ms?: number;
 }
 
 interface StreamStatus {
   state?: string;
   heartbeat_ms?: number;
   rules_version?: number;
+  slow?: boolean;
 }
 
 /** Markets and reasons are numbers, and amounts are in base units. */
@@ -85,6 +87,8 @@ export interface StreamUpdate {
   busyHeartbeatMs?: number;
   /** That of a changed status, if the node is live. A node of release 0.5.0 sends none. */
   rulesVersion?: number;
+  /** Whether a changed status asks the client to compare the node with its others. */
+  isSlow?: boolean;
   creditLimitBytes: number;
   signedHead: Uint8Array;
   reasons: [number, wire.Reason][];
@@ -123,7 +127,8 @@ export function decodeUpdate(message: Uint8Array): StreamUpdate {
     { code: reader.readText(), explanation: reader.readText() },
   ]);
   const statements = reader.readList(() => readStatement(reader));
-  return { asOf, nextUpdateMs, busyHeartbeatMs, rulesVersion, creditLimitBytes, signedHead, reasons, statements };
+  const fromStatus = { busyHeartbeatMs, rulesVersion, isSlow: changed?.slow };
+  return { asOf, nextUpdateMs, ...fromStatus, creditLimitBytes, signedHead, reasons, statements };
 }
 
 export function getEnumName<T>(field: string, names: readonly (T | undefined)[], value: number): T {

@@ -2,6 +2,7 @@ import { base64 } from "@scure/base";
 import { WebSocket } from "isows";
 import { ExchangeError, NetworkError } from "../errors.js";
 import { isOtherExchange, type NodePool } from "../node/pool.js";
+import { waitForDelay } from "../node/retry.js";
 import type { NetworkRules } from "../public-client.js";
 import type * as wire from "../wire/index.js";
 import { buildLookup, type LookupContext } from "./compact-lookup.js";
@@ -22,9 +23,14 @@ const ANNOUNCED_MS_MAX = 20_000;
 const ROUND_TRIP_MS_MAX = 500;
 /** A connection without transactions is closed after this time. Outside a browser, it would keep its process alive. */
 const IDLE_TIMEOUT_MS = "document" in globalThis ? 60_000 : 4000;
+/** A faster node is selected only if its stream is live within this time. */
+const MOVE_TIMEOUT_MS = 2000;
+const MOVE_POLL_INTERVAL_MS = 50;
 
 interface Follow extends LinkTransaction {
   bytes: Uint8Array;
+  /** When it was passed to the connection, until its first inclusion. */
+  sendMs?: number;
   /** When it was written, until its first statement. It is set only with awaitsMempool. */
   writeMs?: number;
   /** Whether the node says that a block holds it. */
@@ -53,7 +59,7 @@ export class StreamLink implements Link {
 
   send(transactions: LinkTransaction[]): void {
     if (this.pool.closeSignal.aborted) return;
-    if (performance.now() >= (this.#upgradeMs ?? 0)) this.#connection ??= this.#connect();
+    this.#connectIfDue();
     this.#getRoute()?.send(transactions);
   }
 
@@ -74,7 +80,28 @@ export class StreamLink implements Link {
     return this.#upgradeMs === undefined ? this.#connection : this.fallback;
   }
 
+  #connectIfDue(): void {
+    if (performance.now() >= (this.#upgradeMs ?? 0)) this.#connection ??= this.#connect();
+  }
+
+  /** It changes only where later calls go. The node keeps the transactions that it has, so none is sent again. */
+  async #moveToFasterNode(node: number, intervalMs: number): Promise<void> {
+    const { comparer, closeSignal } = this.pool;
+    const fasterNode = await comparer.findFasterNode(node, intervalMs);
+    if (fasterNode === undefined || closeSignal.aborted) return;
+    const faster = this.handler.getLink(fasterNode) as StreamLink;
+    faster.#connectIfDue();
+    for (const deadlineMs = performance.now() + MOVE_TIMEOUT_MS; !faster.#connection?.isCurrent;) {
+      if (performance.now() > deadlineMs || closeSignal.aborted) return faster.#connection?.retire();
+      await waitForDelay(MOVE_POLL_INTERVAL_MS, closeSignal);
+    }
+    comparer.selectFasterNode(node, fasterNode);
+    this.#connection?.retire();
+    this.handler.handleCredit();
+  }
+
   #connect(): Connection {
+    const onSlow = (node: number, intervalMs: number): void => void this.#moveToFasterNode(node, intervalMs);
     const onOpen = (): void => (this.#upgradeMs = undefined);
     const onEnd = (transactions: LinkTransaction[], error: unknown, wasOpen: boolean): void => {
       this.#connection = undefined;
@@ -90,17 +117,21 @@ export class StreamLink implements Link {
       }
       this.handler.handleCredit();
     };
-    return new Connection(this.pool, this.url, this.loadNetwork(), { ...this.handler, onOpen, onEnd });
+    return new Connection(this.pool, this.url, this.loadNetwork(), { ...this.handler, onOpen, onSlow, onEnd });
   }
 }
 
 interface ConnectionHandler extends LinkHandler {
   onOpen(): void;
+  /** The pool's comparer has reserved a comparison for node. */
+  onSlow(node: number, intervalMs: number): void;
   onEnd(transactions: LinkTransaction[], error: unknown, wasOpen: boolean): void;
 }
 
 /** One WebSocket. */
 class Connection implements Link {
+  /** Whether the node has sent an update, and the last was not stale. */
+  isCurrent = false;
   readonly #follows = new Map<number, Follow>();
   readonly #tagsById = new Map<string, number>();
   readonly #startMs = performance.now();
@@ -113,6 +144,8 @@ class Connection implements Link {
   #responseMs = CONNECT_MS;
   #roundTripMs = 0;
   #heartbeatMs = 0;
+  #intervalMs = 0;
+  #isRetired = false;
   #lastWriteMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   #hasEnded = false;
@@ -139,7 +172,7 @@ class Connection implements Link {
     this.release(transactions.map(({ content }) => content.id));
     for (const transaction of transactions) {
       if (this.#context && this.#follows.size === 0) this.#setTimeout(this.#responseMs + DEAD_CONNECTION_MARGIN_MS);
-      const follow = { ...transaction, bytes: base64.decode(transaction.encoded) };
+      const follow = { ...transaction, bytes: base64.decode(transaction.encoded), sendMs: performance.now() };
       this.#follows.set(++this.#lastTag, follow);
       this.#tagsById.set(follow.content.id, this.#lastTag);
       this.#usedCreditBytes += getCreditBytes(follow);
@@ -152,6 +185,14 @@ class Connection implements Link {
       const follow = this.#removeFollow(tag);
       if (this.#context) this.#socket?.send(encodeRequests([{ tag }]));
       else this.#usedCreditBytes -= getCreditBytes(follow);
+    }
+  }
+
+  /** Closes the connection once it has no transaction, unless its node is selected again. */
+  retire(): void {
+    this.#isRetired = true;
+    if (this.#context && this.#follows.size === 0 && this.pool.currentUrl !== this.url) {
+      this.end(new NetworkError("the client has selected a faster node"));
     }
   }
 
@@ -214,9 +255,11 @@ class Connection implements Link {
     // A handshake takes at least two round trips.
     this.#roundTripMs = Math.min((performance.now() - this.#startMs) / 2, ROUND_TRIP_MS_MAX);
     this.#heartbeatMs = Number(greeting.heartbeat_ms) || 0;
+    this.#intervalMs = Number(greeting.block_interval_ms) || 0;
     this.#updateResponseMs(0);
     this.#context = { chainId, catalog, reasons: new Map() };
     this.handler.onOpen();
+    if (this.#follows.size === 0) this.#setTimeout(IDLE_TIMEOUT_MS);
     for (const [tag, follow] of this.#follows) this.#submit(tag, follow);
   }
 
@@ -245,6 +288,8 @@ class Connection implements Link {
     }));
     const transactions: wire.TransactionProgress[] = [];
     const failedIds = new Map<string, { ids: string[]; error: Error }>();
+    const [{ comparer }, node] = [this.pool, this.pool.urls.indexOf(this.url)];
+    let needsComparison = !!update.isSlow && comparer.reserveOnRequest(node);
     for (const { statement, result } of results) {
       const follow = this.#follows.get(statement.tag) as Follow;
       if (result instanceof Error) {
@@ -258,6 +303,10 @@ class Connection implements Link {
         follow.includingHash =
           follow.outcome?.height === result.outcome?.height ? result.outcome?.block_hash : undefined;
         follow.writeMs = undefined;
+        if (follow.isIncluded && follow.sendMs !== undefined) {
+          needsComparison ||= comparer.reserveOnInclusion(node, nowMs - follow.sendMs, this.#intervalMs);
+          follow.sendMs = undefined;
+        }
         transactions.push(result);
       }
       if (result instanceof Error || result.stage === "final" || result.stage === "refused") {
@@ -273,6 +322,9 @@ class Connection implements Link {
     this.handler.handleUpdate({ ...asOf, transactions, next_update_ms: nextUpdateMs });
     for (const { ids, error } of failedIds.values()) this.handler.handleFailure(ids, error);
     this.handler.handleCredit();
+    this.isCurrent = !asOf.stale;
+    if (needsComparison) this.handler.onSlow(node, this.#intervalMs);
+    if (this.#isRetired) this.retire();
   }
 
   /** Returns an error if the node no longer follows the transaction. */

@@ -249,6 +249,7 @@ export class SubmissionTracker {
       handleUpdate: (update) => this.#applyUpdate(node, update),
       handleFailure: (ids, error) => this.#applyFailure(node, ids, error),
       handleCredit: () => this.#requestCredit(),
+      getLink: (other) => this.#getLink(other),
     }));
   }
 

@@ -9,6 +9,7 @@ import {
   NetworkError,
 } from "../errors.js";
 import type * as wire from "../wire/index.js";
+import { NodeComparer } from "./comparison.js";
 import { readLines } from "./lines.js";
 import { getRetryAfterMs } from "./retry.js";
 import { isSelectable } from "./status.js";
@@ -66,6 +67,7 @@ export function isOtherExchange(error: unknown): boolean {
 export class NodePool {
   readonly urls: readonly string[];
   readonly trust: Trust;
+  readonly comparer = new NodeComparer(this);
   /** The index of the selected node in urls. */
   currentIndex = 0;
   readonly #timeoutMs: number;
@@ -140,6 +142,14 @@ export class NodePool {
   /** waitMs is for how long path asks the node to hold the request. */
   getFromNode<T>(url: string, path: string, waitMs = 0): Promise<T> {
     return this.#sendRequest(url, path, {}, Math.min(TIMEOUT_MS_MAX, this.#timeoutMs + waitMs));
+  }
+
+  /** Makes one request, which has no effect on the selection. */
+  async fetchStatus(url: string, timeoutMs: number): Promise<wire.Status> {
+    const signal = AbortSignal.any([this.closeSignal, AbortSignal.timeout(timeoutMs)]);
+    const status = (await (await this.#fetchResponse(url, "/v1/status", { signal })).json()) as wire.Status;
+    if (!Number.isSafeInteger(status.height)) throw new BadResponse("the status has no height");
+    return status;
   }
 
   /** Tries one node only: after a NetworkError the caller must assume that the request may have taken effect. */

@@ -1523,6 +1523,8 @@ export interface components {
       replayed_height: number;
     };
     Status: {
+      /** @description By how much the outcomes of recent blocks were repeatedly later than this node's earliest. Absent if unknown. */
+      block_delay_ms?: number;
       block_hash: string;
       /** @description As in /v1/network, but absent if unknown. The ledger may restart with another. */
       block_interval_ms?: number;
