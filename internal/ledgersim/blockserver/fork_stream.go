@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/feed"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/ledger/shard"
@@ -74,20 +75,39 @@ func (s *forkStream) recordBlock(block *ledgersim.Block) (isReplacement bool) {
 	return s.orphans != nil
 }
 
-// encodeWholeDifference shares its result with the streams that have carried the same orphans.
 func (s *forkStream) encodeWholeDifference(block *ledgersim.Block) ledgerapi.Frame {
+	isMissing := func(orphan *ledgersim.Block) bool { return !s.carriesWhole(orphan) || s.regional.hasSentShards(orphan) }
+	return s.encoder.getWholeDifference(block, slices.DeleteFunc(slices.Clone(s.orphans), isMissing))
+}
+
+// PrepareFork computes the wire forms of a fork's blocks at the same time, which each stream would need one after another.
+// The fork replaces blocks of tip. It does nothing for a branch that is no fork, or that needs the store.
+func (e *Encoder) PrepareFork(tip feed.Tip, branch []*ledgersim.Block) {
+	if len(branch) < 2 || tip.NeedsStore(branch, e.getProfile()) {
+		return
+	}
+	var encoding sync.WaitGroup
+	defer encoding.Wait()
+	replacements, head := branch[:len(branch)-1], branch[len(branch)-1]
+	for _, block := range replacements {
+		encoding.Go(func() { e.PrepareBlock(block) })
+		encoding.Go(func() { e.getWholeDifference(block, tip[len(tip)-len(replacements):]) })
+	}
+	e.GetEncodings(head, false).getCompressed()
+	e.PrepareBlock(head)
+}
+
+// getWholeDifference shares its result with the streams that have carried the same orphans.
+func (e *Encoder) getWholeDifference(block *ledgersim.Block, orphans []*ledgersim.Block) ledgerapi.Frame {
 	var hashes [ledger.FinalityDepth]ledger.Hash
 	var bases [][]byte
-	for _, orphan := range s.orphans {
-		if s.carriesWhole(orphan) && !s.regional.hasSentShards(orphan) {
-			hashes[len(bases)] = orphan.Hash
-			bases = append(bases, orphan.Encoded)
-		}
+	for index, orphan := range orphans {
+		hashes[index], bases = orphan.Hash, append(bases, orphan.Encoded)
 	}
 	if len(bases) == 0 {
 		return ledgerapi.Frame{}
 	}
-	getFrame, _ := s.encoder.GetEncodings(block, false).wholeDifferences.LoadOrStore(hashes,
+	getFrame, _ := e.GetEncodings(block, false).wholeDifferences.LoadOrStore(hashes,
 		sync.OnceValue(func() ledgerapi.Frame { return ledgerapi.EncodeDifferenceFrame(block.Encoded, bases...) }))
 	return getFrame.(func() ledgerapi.Frame)()
 }

@@ -143,9 +143,12 @@ func (b *blockProducer) proposeUpdate(build func(*ledgersim.Ledger) (store.Updat
 		b.replica.timings.RecordBranch(update.Branch, ledgerapi.StageBuilt)
 		var encoding sync.WaitGroup
 		defer encoding.Wait()
-		// The shards are then ready to leave with the commit. The owners of a fork's blocks are not stored yet.
+		// The shards are then ready to leave with the commit.
 		if len(update.Branch) == 1 {
 			encoding.Go(func() { b.replica.encoder.PrepareBlock(update.Branch[0]) })
+		} else {
+			tip := b.replica.feed.GetTip()
+			encoding.Go(func() { b.replica.encoder.PrepareFork(tip, update.Branch) })
 		}
 		return b.replica.commitUpdate(leadership, update)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
@@ -37,6 +38,10 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 	}
 	return m.state.changeChain(func() error {
 		m.releaseMempool()
+		var encoding sync.WaitGroup
+		defer encoding.Wait()
+		tip := m.feed.GetTip()
+		encoding.Go(func() { m.encoder.PrepareFork(tip, branch) })
 		err := m.feed.PublishExtension(ledgersim.Extension{Branch: branch, CompetingBranch: competing}, m.genesis.Profile, m.timings, func() error {
 			update, err := m.replayCommand(decoded)
 			if err != nil {
