@@ -64,8 +64,9 @@ func (s *Subscription) Next(ctx context.Context) (Update, bool) {
 }
 
 // NextBranch is Next for a consumer that takes a fork as one change. It returns consecutive blocks: one, or a fork's up to the first above
-// the replaced head. It waits for those only below getLedgerHeight, because a branch can also win a tie. It returns nil once ctx has ended.
-func (s *Subscription) NextBranch(ctx context.Context, getLedgerHeight func() uint64) []Update {
+// the replaced head. It waits for those only below getLedgerHeight, because a branch can also win a tie. Before each wait it
+// calls prepare with the latest block, whose work so overlaps the replay of the next. It returns nil once ctx has ended.
+func (s *Subscription) NextBranch(ctx context.Context, getLedgerHeight func() uint64, prepare func(*Block)) []Update {
 	last, isOpen := s.Next(ctx)
 	if !isOpen {
 		return nil
@@ -78,6 +79,7 @@ func (s *Subscription) NextBranch(ctx context.Context, getLedgerHeight func() ui
 	defer cancel()
 	for range last.RevertedCount {
 		if last.Height < getLedgerHeight() {
+			prepare(last.Block)
 			s.waitForBlock(ctx)
 		}
 		child, found := s.takeChild(last.BlockHash)

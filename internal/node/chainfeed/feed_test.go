@@ -132,7 +132,7 @@ func TestNextBranchReturnsAForkAsOneChange(t *testing.T) {
 					}
 				}()
 				startTime := time.Now()
-				require.Equal(t, test.expectedCount, len(consumer.NextBranch(t.Context(), func() uint64 { return test.ledgerHeight })))
+				require.Equal(t, test.expectedCount, len(consumer.NextBranch(t.Context(), func() uint64 { return test.ledgerHeight }, func(*Block) {})))
 				require.Equal(t, test.expectedDelay, time.Since(startTime))
 				require.Equal(t, 3, len(follower.blocks))
 				time.Sleep(time.Second)

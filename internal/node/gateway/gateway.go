@@ -177,6 +177,13 @@ func (g *Gateway) Activate() {
 // IsActive reports whether Activate has been called.
 func (g *Gateway) IsActive() bool { return g.isActive.Load() }
 
+// PrepareBlock does the work on block that needs no other. The next AddBlock, on the same goroutine, uses the result.
+func (g *Gateway) PrepareBlock(block *chainfeed.Block) {
+	if g.isActive.Load() {
+		g.Outcomes.PrepareBlock(block)
+	}
+}
+
 // AddBlock must follow each block that the node applies, in order. Several updates are the consecutive blocks of a fork. Clients
 // see them as one change, so a transaction that only moves to another block is neither revoked nor sent to the ledger again.
 func (g *Gateway) AddBlock(updates ...chainfeed.Update) {

@@ -60,7 +60,7 @@ func (s *Server) trackTransactions(ctx context.Context) {
 	silenceTimer := time.AfterFunc(s.getSilenceMax(), s.traders.hub.WakeSessions)
 	defer silenceTimer.Stop()
 	for {
-		updates := s.gatewayBlocks.NextBranch(ctx, func() uint64 { return s.options.Backend.GetStatus().LedgerHeight })
+		updates := s.gatewayBlocks.NextBranch(ctx, func() uint64 { return s.options.Backend.GetStatus().LedgerHeight }, s.prepareBlock)
 		// An inactive gateway has no work to defer, and the blocks in its backlog would keep a starved signer from reusing their memory.
 		if updates == nil || (!s.options.IsGateway && s.gateway.IsActive() && s.options.Gate.Wait(ctx) != nil) {
 			return
@@ -79,6 +79,12 @@ func (s *Server) trackTransactions(ctx context.Context) {
 		s.traders.hub.WakeSessions()
 		s.observeBlockDelay(updates)
 		silenceTimer.Reset(s.getSilenceMax() + viewLifetime) // The sessions then report that the node is stale.
+	}
+}
+
+func (s *Server) prepareBlock(block *chainfeed.Block) {
+	if s.options.IsGateway { // A signer's cores are for the rest of the fork.
+		panics.CatchAndLog(s.options.Logger, "prepare a block's outcomes", func() { s.gateway.PrepareBlock(block) })
 	}
 }
 

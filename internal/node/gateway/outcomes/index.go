@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/node/chainfeed"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -30,6 +29,8 @@ const (
 // Index holds the outcomes. It is safe for concurrent use.
 type Index struct {
 	genesis *protocol.Genesis
+	// prepared holds the results of PrepareBlock until the next AddBlock.
+	prepared map[*chainfeed.Block]*block
 
 	mutex       sync.RWMutex
 	finalHeight uint64
@@ -61,7 +62,10 @@ type cause struct {
 
 // NewIndex returns an empty index.
 func NewIndex(genesis *protocol.Genesis) *Index {
-	return &Index{genesis: genesis, retained: make(map[ledger.Hash]*retainedOutcome), causes: make(map[protocol.PayoutID][]cause)}
+	return &Index{
+		genesis: genesis, prepared: make(map[*chainfeed.Block]*block),
+		retained: make(map[ledger.Hash]*retainedOutcome), causes: make(map[protocol.PayoutID][]cause),
+	}
 }
 
 // Find returns the outcome of the transaction with that id.
@@ -139,11 +143,22 @@ func (x *Index) findInBlocks(id ledger.Hash, heightMin uint64) (*block, *history
 	return nil, nil
 }
 
+// PrepareBlock does a part of the next AddBlock early. Only the goroutine that calls AddBlock may call it.
+func (x *Index) PrepareBlock(source *chainfeed.Block) {
+	if x.prepared[source] == nil {
+		x.prepared[source] = newBlock(source.Extract())
+	}
+}
+
 // AddBlock makes the last of consecutive blocks the head, and returns the transactions whose outcome or finality may have changed, inclusions before finalities.
 // If the index lacks the first one's parent, it forgets everything else, and isContinuous is false.
 func (x *Index) AddBlock(updates ...chainfeed.Update) (changedIDs []ledger.Hash, isContinuous bool) {
 	added := make([]*block, len(updates))
-	dense.ProcessInParallel(len(updates), 1, func(index, _ int) { added[index] = newBlock(updates[index].Extract()) })
+	defer clear(x.prepared)
+	for index, update := range updates {
+		x.PrepareBlock(update.Block)
+		added[index] = x.prepared[update.Block]
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	isContinuous = true

@@ -190,6 +190,7 @@ func TestForkAsOneChangeEqualsAnIndexOfTheWinningChain(t *testing.T) {
 			updates = append(updates, index.branch.Advance(chainfeed.NewBlock(network.Genesis, block)))
 			ids = append(ids, updates[len(updates)-1].Extract().GetTransactionIDs()...)
 		}
+		index.PrepareBlock(updates[0].Block)
 		forkCount += min(1, len(updates)-1)
 		previousHeights := map[ledger.Hash][]uint64{}
 		for _, id := range ids {
