@@ -22,6 +22,9 @@ type accountIndex struct {
 	// the common case, is in the header instead.
 	lists   dense.Lists[[1]accountList, accountList]
 	samples *btree.BTreeG[sample]
+	// recent is nil, or the list of recentKey. A ladder modifies one list hundreds of times in a row.
+	recent    *accountList
+	recentKey uint64
 }
 
 type accountList struct {
@@ -88,8 +91,15 @@ func (x *accountIndex) getList(account AccountID, market protocol.MarketID) acco
 	return accountList{}
 }
 
-// findOrCreateList returns the list for order, which the caller must link to it.
+// findOrCreateList returns the list for order. The caller must link order to a new one.
 func (x *accountIndex) findOrCreateList(order *Order) *accountList {
+	if key := computeListKey(order.Account, order.Market); x.recent == nil || x.recentKey != key {
+		x.recent, x.recentKey = x.searchOrCreateList(order), key
+	}
+	return x.recent
+}
+
+func (x *accountIndex) searchOrCreateList(order *Order) *accountList {
 	lists := x.getLists(order.Account)
 	offset, found := searchMarket(lists, order.Market)
 	if found {
@@ -108,8 +118,11 @@ func (x *accountIndex) findOrCreateList(order *Order) *accountList {
 	return x.lists.Insert(owner, offset, created)
 }
 
-// deleteList removes the element at offset from lists, which are those of account.
-func (x *accountIndex) deleteList(account AccountID, lists []accountList, offset int) {
+// deleteList removes an existing list, which can move others.
+func (x *accountIndex) deleteList(account AccountID, market protocol.MarketID) {
+	lists := x.getLists(account)
+	offset, _ := searchMarket(lists, market)
+	x.recent = nil
 	switch header := x.lists.GetHeader(int(account)); len(lists) {
 	case 1:
 		header[0] = accountList{}
@@ -141,10 +154,8 @@ func (b *Book) linkToAccount(slot Slot, order *Order, list *accountList, neighbo
 }
 
 func (b *Book) unlinkFromAccount(slot Slot, order *Order) {
-	lists := b.accounts.getLists(order.Account)
-	offset, _ := searchMarket(lists, order.Market)
-	if list := &lists[offset]; list.orderCount == 1 {
-		b.accounts.deleteList(order.Account, lists, offset)
+	if list := b.accounts.findOrCreateList(order); list.orderCount == 1 {
+		b.accounts.deleteList(order.Account, order.Market)
 	} else {
 		neighbours := b.getNode(slot).inAccount
 		b.setAccountNeighbours(list, neighbours, neighbours.newer, neighbours.older)

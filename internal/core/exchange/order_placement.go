@@ -310,7 +310,7 @@ func (x *executor) describeOrderEvent(emitted *event.Order, order *book.Order, c
 	}
 	*emitted = event.Order{Status: status, Reason: cancelReason}
 	emitted.Cause = x.cause
-	emitted.Owner = x.getOwner(order.Account)
+	emitted.Owner = *x.locateOwner(order.Account)
 	emitted.ID, emitted.Sequence = order.ID, order.Sequence
 	emitted.Market, emitted.Side, emitted.Price = order.Market, order.Side, order.Price
 	emitted.Quantity, emitted.Remaining = order.Quantity, order.Remaining
@@ -318,10 +318,13 @@ func (x *executor) describeOrderEvent(emitted *event.Order, order *book.Order, c
 	emitted.Type, emitted.Stop = order.Type, order.Stop
 }
 
-// getOwner returns the owner of account. For the sender's account it avoids a cache miss.
-func (x *executor) getOwner(account book.AccountID) ledger.Address {
+func (x *executor) getOwner(account book.AccountID) ledger.Address { return *x.locateOwner(account) }
+
+// locateOwner avoids a cache miss for the sender's account. A copy of an address through the stack would wait for every
+// earlier store that misses the cache.
+func (x *executor) locateOwner(account book.AccountID) *ledger.Address {
 	if account == x.sender.account {
-		return x.sender.owner
+		return &x.sender.owner
 	}
-	return x.accounts.getOwner(account)
+	return x.accounts.balances.GetHeader(int(account))
 }
