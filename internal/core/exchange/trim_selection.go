@@ -125,9 +125,24 @@ func (f *trimFilter) acceptsOrder(order *book.Size) bool {
 	return borrow != 0
 }
 
+// trimFilters is indexed by market and side, without a bounds check.
+type trimFilters [math.MaxUint8 + 1][2]trimFilter
+
+// findAccepted returns the first slot from first on whose order its filter accepts, or the length of sizes. It is a function
+// of its own so that the loop's variables stay in registers.
+func (f *trimFilters) findAccepted(sizes []book.Size, first int) int {
+	rest := sizes[first:]
+	for offset := range rest {
+		if order := &rest[offset]; f[order.Market][order.Side&1].acceptsOrder(order) && order.Remaining > 0 {
+			return first + offset
+		}
+	}
+	return len(sizes)
+}
+
 // listUpTo returns, sorted, the orders in one of each stride slots that do not exceed threshold and whose side can lose any.
 func (s *trimSelector) listUpTo(threshold trimCandidate, stride int) (lists trimLists) {
-	filters := new([math.MaxUint8 + 1][2]trimFilter)
+	filters := new(trimFilters)
 	for market := range s.markets {
 		for side := range protocol.Sell + 1 {
 			filters[market][side] = s.markets[market].newFilter(side, threshold)
@@ -138,16 +153,20 @@ func (s *trimSelector) listUpTo(threshold trimCandidate, stride int) (lists trim
 	parts := make([]trimLists, visitCount/trimSlotsPerTask+1)
 	dense.ProcessInParallel(visitCount, trimSlotsPerTask, func(first, end int) {
 		part := &parts[first/trimSlotsPerTask]
-		for index := first; index < end; index++ {
-			slot := index
-			if stride > 1 {
-				slot = index*stride + int(dense.HashWords(s.salt, uint64(index)))%min(stride, len(sizes)-index*stride)
-			}
-			if order := &sizes[slot]; filters[order.Market][order.Side&1].acceptsOrder(order) && order.Remaining > 0 {
-				market := &s.markets[order.Market]
+		collectRange := func(slot, slotEnd int) {
+			for slot = filters.findAccepted(sizes[:slotEnd], slot); slot < slotEnd; slot = filters.findAccepted(sizes[:slotEnd], slot+1) {
+				market := &s.markets[sizes[slot].Market]
 				entry := dense.AppendElement(&part[market.Coin])
-				entry.Major, entry.Minor, entry.Value = market.computeOrderSize(order), ^order.Sequence, uint32(slot)
+				entry.Major, entry.Minor, entry.Value = market.computeOrderSize(&sizes[slot]), ^sizes[slot].Sequence, uint32(slot)
 			}
+		}
+		if stride == 1 {
+			collectRange(first, end)
+			return
+		}
+		for index := first; index < end; index++ {
+			slot := index*stride + int(dense.HashWords(s.salt, uint64(index)))%min(stride, len(sizes)-index*stride)
+			collectRange(slot, slot+1)
 		}
 	})
 	var sortTasks []func()
