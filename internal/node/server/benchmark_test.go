@@ -6,7 +6,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -36,4 +40,34 @@ func BenchmarkRoutes(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkBlockOfFills reports, for a block in which 125,000 quotes are placed and filled, the time of its replay, the
+// time from then until the history has it, and the processor time of both and of saving it.
+func BenchmarkBlockOfFills(b *testing.B) {
+	const ladderCount = 625
+	n := startFundedNode(b)
+	ladder := protocol.ReplaceLadder{Market: replaytest.KALCoin, FirstID: 1}
+	for level := range uint64(protocol.LadderQuotesMax) {
+		ladder.Asks = append(ladder.Asks, protocol.Quote{Price: 4000 + level, Quantity: 250})
+	}
+	var replayTime, indexTime time.Duration
+	startProcessorTime := getProcessorTime()
+	for b.Loop() {
+		maker, taker := replaytest.TraderAddress(int(n.Height()%2)), replaytest.TraderAddress(int(1-n.Height()%2))
+		var transactions []ledger.IncludedTransaction
+		for range ladderCount {
+			transactions = append(transactions, n.NewOperations(maker, ladder), n.NewOperations(taker, newOrder(1000, protocol.Buy, 4200, 250*protocol.LadderQuotesMax)))
+		}
+		startTime := time.Now()
+		block := n.produceBlock(transactions...)
+		publishTime := time.Now()
+		n.waitForIndex(block.Height)
+		replayTime, indexTime = replayTime+publishTime.Sub(startTime), indexTime+time.Since(publishTime)
+		require.Equal(b, ladderCount*protocol.LadderQuotesMax, len(block.Trades))
+		n.Events[max(1, block.Height-ledger.FinalityDepth)-1] = nil // A node keeps no events either.
+	}
+	b.ReportMetric(replayTime.Seconds()*1e3/float64(b.N), "replay-ms/op")
+	b.ReportMetric(indexTime.Seconds()*1e3/float64(b.N), "index-ms/op")
+	b.ReportMetric((getProcessorTime()-startProcessorTime).Seconds()*1e3/float64(b.N), "cpu-ms/op")
 }

@@ -171,6 +171,15 @@ type isolationNode struct {
 }
 
 func startIsolationNode(b *testing.B) *isolationNode {
+	n := startFundedNode(b)
+	n.tradeForOneDay(n.listMarkets())
+	n.addLargeAccounts()
+	n.waitForCompleteHistory()
+	return n
+}
+
+// startFundedNode returns an isolationNode whose traders have only their deposits.
+func startFundedNode(b *testing.B) *isolationNode {
 	genesis := replaytest.NewGenesis(isolationOperatorCount, isolationTraderCount)
 	replaytest.SetProfile(genesis, ledger.ProfileFast)
 	for index := range genesis.Operators {
@@ -193,9 +202,6 @@ func startIsolationNode(b *testing.B) *isolationNode {
 	n.startServer()
 	n.fundTraders()
 	n.server.gateway.Activate()
-	n.tradeForOneDay(n.listMarkets())
-	n.addLargeAccounts()
-	n.waitForCompleteHistory()
 	return n
 }
 
