@@ -5,8 +5,12 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/ledger"
 )
+
+// concurrentTradesMin is the number of trades from which a second goroutine encodes them.
+const concurrentTradesMin = 4096
 
 // indexedBlock is the frames of one block. It serves reads until the database has the block.
 type indexedBlock struct {
@@ -32,14 +36,36 @@ func (b *indexedBlock) getSize() int {
 func (b *indexBuilder) indexBlock(e extractor, records *Records) *indexedBlock {
 	subject := encodeHeightSubject(e.Height)
 	b.addEntry(tableBlocks, subject, Position{Height: e.Height}, &records.Block)
-	b.addOutcomes(e)
-	b.addTrading(records)
-	b.addFunds(records)
-	b.addTransactions(e, records)
-	block := &indexedBlock{Block: records.Block, parent: records.Parent, candles: summarizeTrades(records.Trades)}
-	for class := range classCount {
+	block := &indexedBlock{Block: records.Block, parent: records.Parent}
+	commitFrame := func(class Class) {
 		b.addEntry(class.getCommitTable(), subject, Position{Height: e.Height}, &commit{block.TimestampMs})
 		block.frames[class] = b[class].takeFrame()
+	}
+	indexTrades := func() error {
+		b.addTrades(records)
+		block.candles = summarizeTrades(records.Trades)
+		commitFrame(ClassTrades)
+		return nil
+	}
+	if len(records.Trades) < concurrentTradesMin {
+		_ = indexTrades() // It returns no error.
+	} else {
+		result := make(chan error, 1)
+		go func() { result <- panics.Catch(indexTrades) }()
+		defer func() {
+			if err := <-result; err != nil {
+				panic(err)
+			}
+		}()
+	}
+	b.addOutcomes(e)
+	b.addOrders(records)
+	b.addFunds(records)
+	b.addTransactions(e, records)
+	for class := range classCount {
+		if class != ClassTrades {
+			commitFrame(class)
+		}
 	}
 	return block
 }
@@ -63,7 +89,8 @@ func (r *Records) getPosition(index int) Position {
 	return Position{Height: r.Block.Height, Index: uint32(index)}
 }
 
-func (b *indexBuilder) addTrading(records *Records) {
+// addTrades adds every record of ClassTrades, and no other.
+func (b *indexBuilder) addTrades(records *Records) {
 	for index := range records.Trades {
 		trade := &records.Trades[index]
 		b.addEntry(tableTradesByMarket, []byte{byte(trade.Market)}, records.getPosition(index), trade)
@@ -72,6 +99,9 @@ func (b *indexBuilder) addTrading(records *Records) {
 		fill := &records.Fills[index]
 		b.addEntry(tableFillsByOwner, encodeOrderSubject(fill.Owner, fill.OrderSequence), records.getPosition(index), fill)
 	}
+}
+
+func (b *indexBuilder) addOrders(records *Records) {
 	for index := 0; index < len(records.Orders); index++ {
 		order := &records.Orders[index]
 		if group := orderGroup(records.Orders[index : index+measureOrderGroup(records.Orders[index:])]); len(group) > 1 {
