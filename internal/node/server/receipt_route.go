@@ -56,7 +56,7 @@ func (s *Server) getReceipt(ctx context.Context, input *receiptInput) (api.Recei
 		if err != nil {
 			return api.Receipt{}, err
 		}
-		if isLast || !status.isCurrent() || !search.awaitsBatch() {
+		if isLast || !status.isCurrent() || (!search.awaitsBatch() && !search.awaitsInclusion()) {
 			search = &receiptSearch{
 				Server: s, input: input, status: status,
 				isUnknownToLedger: search.isUnknownToLedger, searchedFrom: search.searchedFrom, transaction: search.transaction,
@@ -111,7 +111,7 @@ func (s *Server) admitReceiptWait(sender client) (release func(), err error) {
 
 // countProofRecords returns the work of encoding the transactions in receipt.
 func countProofRecords(receipt *api.Receipt) (recordCount int) {
-	const bytesPerRecord = 256
+	const bytesPerRecord = 128
 	proofs := []*api.InclusionProof{receipt.Transaction, receipt.Conflict, receipt.Payment}
 	if receipt.Outcome != nil {
 		proofs = append(proofs, &receipt.Outcome.Batch)

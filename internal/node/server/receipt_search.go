@@ -34,6 +34,8 @@ type receiptSearch struct {
 	status NodeStatus
 	// isUnknownToLedger is the ledger's last answer during the request.
 	isUnknownToLedger bool
+	// isUnincluded is set if no block had the transaction, or another with its sequence number.
+	isUnincluded bool
 	// searchedFrom is api.LedgerTransaction.SearchedFrom of that answer.
 	searchedFrom uint64
 	// until is input.Until, except that the outcome stands in for the payment of an operation that causes none.
@@ -50,6 +52,15 @@ type receiptSearch struct {
 func (r *receiptSearch) awaitsBatch() bool {
 	batchHeight := r.batchHeight.Load()
 	return r.options.Genesis.EVM == nil && r.transaction != nil && batchHeight != 0 && max(r.transaction.Height, batchHeight) <= r.searchedFinalHeight
+}
+
+// awaitsInclusion reports whether a search that found no block with the transaction or its sequence number would find none again.
+func (r *receiptSearch) awaitsInclusion() bool {
+	if !r.isUnincluded || r.gateway.Outcomes.FindHeight(r.input.ID) != 0 {
+		return false
+	}
+	account, isKnown := r.gateway.Accounts.GetAccount(r.input.Sender)
+	return r.input.Sender.IsZero() || (isKnown && account.Sequences[r.input.Lane] <= r.input.Sequence)
 }
 
 // findParts returns why the requested part is absent. That is a pendingError if a later block can bring it.
@@ -137,8 +148,10 @@ func (r *receiptSearch) findTransaction(ctx context.Context) error {
 	case accountErr == nil && account.Sequences[r.input.Lane] > r.input.Sequence:
 		return r.runOnWorker(ctx, r.lookupWorkers, func(context.Context) error { return r.findConflict(account.Height) })
 	case r.searchedFrom > 0:
+		r.isUnincluded = true
 		return newPendingError("no block from %d on holds the transaction; to find an older one, name its block with query.height", r.searchedFrom)
 	default:
+		r.isUnincluded = true
 		return newPendingError("no block holds the transaction")
 	}
 }

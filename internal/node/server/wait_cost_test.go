@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestWaitingReceiptDoesNothingUntilABatchExecutes(t *testing.T) {
@@ -136,5 +137,23 @@ func TestReceiptFromTheNodesBlocksCostsOneUnitAndItsWaitIsCounted(t *testing.T) 
 			require.Equal(t, true, readNext[api.Receipt](response).Transaction != nil)
 		}
 		require.Equal(t, 0, n.server.limits.heldConnections.Load())
+	})
+}
+
+func TestWaitingReceiptSearchesNothingUntilABlockHasItsTransaction(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		order := signSellerAsk(0)
+		n.ledger.statuses.Store(order.ComputeID(), ledgerapi.TransactionStatus{State: ledgerapi.StatePending})
+		response := n.startRequest(fmt.Sprintf("/v1/transactions/%s/receipt?timeout_ms=30000", order.ComputeID()), nil)
+		for range 5 {
+			n.publishSigned()
+		}
+		require.Equal(t, 1, n.server.pendingTransactions.Len()) // Each answer of the ledger adds one.
+		startTime := time.Now()
+		for n.publishSigned(order); len(response.flushed) == 0 && n.Height() < 20; {
+			n.publishSigned()
+		}
+		require.Equal(t, true, readNext[api.Receipt](response).Transaction != nil)
+		require.Equal(t, 0, time.Since(startTime))
 	})
 }
