@@ -262,17 +262,32 @@ func (s *Server) completeReplay(
 
 // readStatement reads period from the history. Unless earlier is nil, the result is earlier extended by period.
 func (s *Server) readStatement(ctx context.Context, work *statements, period statementPeriod, earlier *statement.Statement) ([]byte, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
-	defer cancel()
-	acquired, err := work.meter.acquireWorker(waitCtx, work.reading)
-	if hasCode(err, api.CodeOverloaded) {
-		return nil, render.NewError(api.CodeOverloaded, "this node is busy with other statements; retry or use another node")
-	} else if err != nil {
+	var acquired *workerPool
+	acquireWorker := func() (err error) {
+		waitCtx, cancel := context.WithTimeout(ctx, s.options.waitTimeout)
+		defer cancel()
+		if acquired, err = work.meter.acquireWorker(waitCtx, work.reading); hasCode(err, api.CodeOverloaded) {
+			return render.NewError(api.CodeOverloaded, "this node is busy with other statements; retry or use another node")
+		}
+		return err
+	}
+	defer func() {
+		if acquired != nil {
+			acquired.releaseWorker()
+		}
+	}()
+	if err := acquireWorker(); err != nil {
 		return nil, err
 	}
-	defer acquired.releaseWorker()
-	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, s.getCatalog(), period.Request, period.anchor)
-	work.meter.chargeWork(getClient(ctx), result.CountWork())
+	result, err := statement.ReadHistory(ctx, s.history, s.options.Gate, s.options.Genesis, s.getCatalog(), period.Request, period.anchor, func(recordCount int) error {
+		work.meter.chargeWork(getClient(ctx), recordCount)
+		if _, isCostly := work.meter.getDelay(getClient(ctx)); !isCostly || acquired != work.reading {
+			return nil
+		}
+		// The statement has turned out to be long. It holds few rows yet, so it can wait for the other worker.
+		acquired.releaseWorker()
+		return acquireWorker()
+	})
 	if err == nil && earlier != nil {
 		result, err = earlier.Extend(result)
 	}

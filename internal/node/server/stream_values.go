@@ -43,11 +43,15 @@ func (s *Server) publishValues(ctx context.Context, publish func(context.Context
 	}
 }
 
+// recordsPerCandle is the work of rendering, encoding and comparing a candle of a topic.
+const recordsPerCandle = 2
+
 // readEarlierCandles omits the newest candle, so that its result changes only once in each interval.
 func (s *Server) readEarlierCandles(ctx context.Context, market protocol.MarketID, interval history.Interval) (stream.Value, error) {
 	return readHistory(ctx, s, 0, func(r *historyReader) (stream.Value, error) {
 		candles := r.view.ListCandles(
 			history.CandleQuery{Market: market, Interval: interval, BeforeMs: math.MaxUint64, CountMax: 1 + api.StreamCandleCount})
+		r.renderedCount += recordsPerCandle * len(candles)
 		earlier := render.MapList(candles[min(1, len(candles)):], func(candle history.Candle) api.Candle { return r.RenderCandle(market, candle) })
 		return stream.Value{Content: api.StreamMessage{Candles: earlier, Coverage: r.getIncompleteCoverage()}, AsOf: r.asOf}, nil
 	})

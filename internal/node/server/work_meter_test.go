@@ -71,18 +71,24 @@ func TestClientInDebtWaitsAndTakesNoWorkerOfOthers(t *testing.T) {
 
 func TestStatementIsChargedForTheRecordsAfterItsPeriod(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		const fillCount = 6000
 		endMs := n.Events[0].Source.TimestampMs
-		n.publishSellerFills(2 * recordsPerRequest)
-		work := &statements{reading: newWorkerPool(1), meter: newWorkMeter(1, 1)}
-		ctx, input := newClientContext(t, "client"), &statementInput{AddressInput: AddressInput{seller}, TimeInput: TimeInput{ToMs: endMs}}
+		n.publishSellerFills(fillCount)
+		work := &statements{reading: newWorkerPool(1), meter: newWorkMeter(DefaultRequestsPerSecondMax, 1)}
+		ctx, input := newClientContext(t, "192.0.2.1"), &statementInput{AddressInput: AddressInput{seller}, TimeInput: TimeInput{ToMs: endMs}}
 		period := require.Value(readHistory(ctx, n.server, 0, input.resolvePeriod))
-		var waitTimes []bool
-		for _, clientKey := range []string{"client", "other", "client"} {
-			startTime := time.Now()
-			require.Value(n.server.readStatement(newClientContext(t, clientKey), work, period, nil))
-			waitTimes = append(waitTimes, time.Since(startTime) >= time.Second)
-		}
-		require.Equal(t, []bool{false, false, true}, waitTimes)
+		work.meter.costlyWorkers.acquireWorker(ctx, "other")
+		result := make(chan error)
+		go func() {
+			_, err := n.server.readStatement(ctx, work, period, nil)
+			result <- err
+		}()
+		synctest.Wait()
+		require.Equal(t, []int{1, 1}, []int{work.reading.idleCount, len(work.meter.costlyWorkers.queues)})
+		work.meter.costlyWorkers.releaseWorker()
+		require.NoError(t, <-result)
+		require.Equal(t, true, getDebtRecords(work.meter) >= fillCount)
+		require.Equal(t, []int{1, 1}, []int{work.reading.idleCount, work.meter.costlyWorkers.idleCount})
 	})
 }
 

@@ -31,21 +31,29 @@ type Anchor struct {
 
 // ReadHistory derives a statement from the movements between the start of the period and anchor, which is not
 // below its end. It holds no view for longer than one page, and waits at gate before each.
+// It calls chargeRecords after each, and ends if that fails.
 func ReadHistory(
 	ctx context.Context, store *history.Store, gate *priority.Gate, genesis *protocol.Genesis, catalog *protocol.Catalog, request Request, anchor Anchor,
+	chargeRecords func(recordCount int) error,
 ) (*Statement, error) {
 	s := &Statement{Request: request, opening: anchor.Totals, closing: anchor.Totals}
+	chargedRowCount := 0
 	readView := func(read func(*history.View)) error {
-		err := gate.Wait(ctx)
+		recordCount, err := 0, gate.Wait(ctx)
 		storeErr := store.Read(func(view *history.View) {
 			read(view)
-			s.readCount += view.CountReadRecords()
+			recordCount = view.CountReadRecords()
 			err = cmp.Or(err, s.checkCoverage(view, anchor.Block))
 		})
 		if storeErr != nil {
 			return ErrUnavailable // The store logs the failure, and restores the blocks.
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		// A row takes as long to encode as a record to read.
+		recordCount, chargedRowCount = recordCount+len(s.movements)-chargedRowCount, len(s.movements)
+		return chargeRecords(recordCount)
 	}
 	var firstBlock history.Block
 	var hasFirstBlock bool
@@ -71,7 +79,7 @@ func ReadHistory(
 		return s, err
 	}
 	if !hasFirstBlock {
-		return s, ErrPruned
+		return nil, ErrPruned
 	}
 	s.separateAllocations(history.Origin{Height: firstBlock.Height, TimestampMs: firstBlock.TimestampMs})
 	return s, nil

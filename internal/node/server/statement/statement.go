@@ -48,16 +48,6 @@ type Statement struct {
 	opening, closing             Totals
 	// movements is in ascending order of height.
 	movements []movement
-	// readCount counts the records that ReadHistory has read.
-	readCount int
-}
-
-// CountWork returns the number of records that s has read, and of its rows. It accepts nil.
-func (s *Statement) CountWork() int {
-	if s == nil {
-		return 0
-	}
-	return s.readCount + len(s.movements)
 }
 
 // checkSize returns a *TooLargeError that splits the period at the first movement beyond MovementsMax, if there is one.
