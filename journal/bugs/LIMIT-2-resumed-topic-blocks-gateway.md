@@ -13,3 +13,15 @@
 **Rejected:** A separate goroutine for the whole hub: the history would keep up, but every stream would wait behind the costliest topic.
 
 **Test:** `TestLargeUpdateDelaysOnlyItsSubscribers`, `TestResumedUpdateIsChargedAndNotRenderedAgain`, `TestHistoryThatStaysOneBlockBehindAnswersAList`.
+
+## LIMIT-3 on a slower machine
+
+The script for LIMIT-3 later ended with a set-up error, because the gateway's replay was over 8 blocks behind. That had two causes.
+The test machine's cores were at times four times as slow, when even a signer with 14 cores and no subscriber fell 40 blocks behind. And the bug was not gone:
+rendering took 0.9 of the gateway's two cores, and while the replay is behind, the history and every stream waited for it, so one run had no update in 30 s.
+
+**Fix:** A large update is rendered part by part, and only while no block waits for the replay or the history. A live gateway with several cores indexes beside its replay.
+
+**Cost:** Makers' topics are the first to fall behind. A gateway that catches up shares its memory bandwidth with its history.
+
+**Test:** `TestLargeUpdateYieldsToTheFeedBetweenItsParts`, `TestLargeUpdateWaitsForTheReplayAndTheHistory`, `TestOnlyALiveGatewayIndexesWhileItsReplayIsBehind`.

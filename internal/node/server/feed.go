@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -88,11 +89,17 @@ func (s *Server) prepareBlock(block *chainfeed.Block) {
 	}
 }
 
+// indexesBesideReplay reports whether the history need not wait for the replay of later blocks. A gateway that stays a few blocks
+// behind would otherwise serve no history and no stream, with an idle core, and then replay the dropped blocks again.
+func (s *Server) indexesBesideReplay() bool {
+	return s.options.IsGateway && runtime.GOMAXPROCS(0) > 1 && s.options.Backend.GetStatus().State == api.StateLive
+}
+
 // indexBlocks passes each block to the topics' subscribers and to the history, until ctx ends.
 func (s *Server) indexBlocks(ctx context.Context) {
 	for {
 		update, isOpen := s.historyBlocks.Next(ctx)
-		if !isOpen || s.options.Gate.Wait(ctx) != nil {
+		if !isOpen || (!s.indexesBesideReplay() && s.options.Gate.Wait(ctx) != nil) {
 			return
 		}
 		if len(update.Sealed) >= massRefundBatchCount && !s.options.IsGateway {

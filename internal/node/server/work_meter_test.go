@@ -3,6 +3,8 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,4 +129,24 @@ func TestLargeUpdateWaitsForTheReplayAndTheHistory(t *testing.T) {
 		n.server.options.Gate.EndBlock(false)
 		require.Equal(t, n.Height(), <-resumed)
 	})
+}
+
+func TestOnlyALiveGatewayIndexesWhileItsReplayIsBehind(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0))))
+	for _, test := range []struct {
+		isGateway, isIndexed bool
+		state                api.NodeState
+	}{{true, true, api.StateLive}, {true, false, api.StateSyncing}, {false, false, api.StateLive}} {
+		runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+			n.options.IsGateway, n.options.HistoryDirectory = test.isGateway, t.TempDir()
+			n.server = require.Value(New(n.options))
+			var running sync.WaitGroup
+			running.Go(func() { n.server.followChain(t.Context()) })
+			t.Cleanup(running.Wait)
+			n.status.Store(&NodeStatus{State: test.state})
+			n.server.options.Gate.BeginBlock()
+			n.publishSigned()
+			require.Equal(t, test.isIndexed, n.server.getHistoryHeight() == n.Height())
+		})
+	}
 }

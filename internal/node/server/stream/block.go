@@ -63,11 +63,18 @@ type accountIndex struct {
 // indexByOwner lists each record under the two addresses of getOwners, which may be equal.
 func indexByOwner[T any](records []T, getOwners func(*T) (first, second ledger.Address)) ownerIndex {
 	owners := make(ownerIndex)
-	for index := range records {
+	for index := 0; index < len(records); {
+		// The quotes of a ladder are consecutive, and share one search of the map.
 		first, second := getOwners(&records[index])
-		owners[first] = append(owners[first], int32(index))
-		if second != first {
-			owners[second] = append(owners[second], int32(index))
+		indexes, startCount := owners[first], len(owners[first])
+		for ; index < len(records); index++ {
+			if nextFirst, nextSecond := getOwners(&records[index]); nextFirst != first || nextSecond != second {
+				break
+			}
+			indexes = append(indexes, int32(index))
+		}
+		if owners[first] = indexes; second != first {
+			owners[second] = append(owners[second], indexes[startCount:]...)
 		}
 	}
 	return owners
