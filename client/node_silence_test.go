@@ -37,6 +37,7 @@ func TestReadWaitsOnceForSilentNodesWhileTheOtherIsStale(t *testing.T) {
 			require.Equal(t, 0, measureRead())
 			time.Sleep(nodepool.SilenceMemory)
 			require.Equal(t, detectionDelay, measureRead())
+			time.Sleep(nodepool.RequestTimeout) // The unanswered probes end.
 		})
 	}
 }
@@ -72,5 +73,6 @@ func TestReceiptRequestLeavesANodeThatHasGoneSilent(t *testing.T) {
 		_, err := f.sender.fetchReceipt(t.Context(), 0, proof.Query{Slot: new(proof.Slot)}, api.PartFinal, 0)
 		require.Equal(t, true, err != nil)
 		require.Equal(t, nodepool.RequestProbeDelay+nodepool.ProbeTimeout, time.Since(startTime)) // The clock is simulated.
+		time.Sleep(nodepool.RequestTimeout)                                                       // The unanswered probe ends.
 	})
 }

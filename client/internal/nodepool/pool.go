@@ -27,11 +27,12 @@ const (
 type Pool struct {
 	nodes        []node
 	currentIndex atomic.Int64
-	probes       singleflight.Group
-	hasAnswered  atomic.Bool
-	pauseTime    timestamp
-	isLoopback   bool
-	comparisons  comparisonSchedule
+	// probes holds the round of probes for each silent node, and statusReads the unanswered probe of each node.
+	probes, statusReads singleflight.Group
+	hasAnswered         atomic.Bool
+	pauseTime           timestamp
+	isLoopback          bool
+	comparisons         comparisonSchedule
 	// profile is a ledger.Profile.
 	profile atomic.Uint32
 }

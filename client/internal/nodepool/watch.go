@@ -110,12 +110,33 @@ func (c Caller) replaceNode(ctx context.Context, index int) bool {
 	return found
 }
 
+// IsUnresponsive reports whether the node at index leaves a probe unanswered for timeout.
+func (c Caller) IsUnresponsive(ctx context.Context, index int, timeout time.Duration) bool {
+	return errors.Is(c.probeNode(ctx, index, timeout), context.DeadlineExceeded)
+}
+
+// joinStatusRead is FetchStatus, except that the request outlasts ctx and serves the calls that start meanwhile. A busy node must accept
+// and read an abandoned request anyway, and the next one would cost it another connection.
+func (c Caller) joinStatusRead(ctx context.Context, index int) (*api.Status, error) {
+	results := c.statusReads.DoChan(c.GetURL(index), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), RequestTimeout)
+		defer cancel()
+		return c.FetchStatus(ctx, index)
+	})
+	select {
+	case result := <-results:
+		return result.Val.(*api.Status), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 // probeNode returns nil if the node at index answers within timeout with a status that IsSelectable, and
 // ErrStale if it only lacks recent blocks.
 func (c Caller) probeNode(ctx context.Context, index int, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	switch status, err := c.FetchStatus(ctx, index); {
+	switch status, err := c.joinStatusRead(ctx, index); {
 	case HasCode(err, api.CodeRateLimited):
 		return nil // The node is running, and a request that it has admitted will complete.
 	case err != nil || IsSelectable(status):

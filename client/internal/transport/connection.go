@@ -173,7 +173,7 @@ func (c *connection) run(ctx context.Context) {
 	// lacks the capacity for a stream, because only a request can show that it carries a cancel.
 	answer, isAnswer := errors.AsType[*api.Error](err)
 	isNodeFailure := Classify(err).Kind == submit.FailureDeclined || (isAnswer && answer.Status >= http.StatusInternalServerError) ||
-		(isConnectionFailure(ctx, err) && c.stream.wasRecentlyLive())
+		(isConnectionFailure(ctx, err) && c.stream.wasRecentlyLive()) || (!isOpen && c.isNodeSlow(ctx))
 	lacksCapacity := isAnswer && (answer.Code == api.CodeOverloaded || answer.Code == api.CodeRateLimited)
 	usesHTTP := !isOpen && (lacksCapacity || !isNodeFailure) && !errors.Is(err, ErrOtherGenesis)
 	if err = context.Cause(ctx); usesHTTP && c.stream.hasSeenOtherGenesis.Load() {
@@ -181,6 +181,11 @@ func (c *connection) run(ctx context.Context) {
 		usesHTTP, err = statusErr == nil, cmp.Or(statusErr, err)
 	}
 	c.end(err, usesHTTP)
+}
+
+// isNodeSlow reports whether the handshake has timed out, and the node is as slow to answer a request. HTTP would cost it five times as much.
+func (c *connection) isNodeSlow(ctx context.Context) bool {
+	return errors.Is(context.Cause(ctx), errSilentConnection) && c.stream.caller.IsUnresponsive(context.WithoutCancel(ctx), c.stream.node, handshakeTimeout/2)
 }
 
 // checkStatusGenesis stands in for a greeting, because a node of 699c950e ignores api.GenesisHeader.

@@ -198,6 +198,21 @@ test("a slow read stays with a node that answers its probes", async () => {
   expect(await createClient(nodes).api.getLimit()).toEqual({ height: 1 });
 });
 
+test("concurrent reads of busy nodes have one unanswered probe of each", async () => {
+  let finishReads = (): void => undefined;
+  const finished = new Promise<void>((resolve) => (finishReads = resolve));
+  const startBusyNode = () => startFakeNode(() => finished.then(() => ({ state: "live" })));
+  const nodes = [await startBusyNode(), await startBusyNode()];
+  const countProbes = () =>
+    nodes.map(({ requests }) => requests.filter(({ pathname }) => pathname === "/v1/status").length);
+  const { api } = createClient(nodes, { timeoutMs: LONG_TIMEOUT_MS });
+  const reads = [api.getLimit(), api.getLimit(), api.getLimit()];
+  await vi.waitUntil(() => countProbes()[1] > 0, { timeout: 20_000 });
+  expect(countProbes()).toEqual([1, 1]);
+  finishReads();
+  await Promise.all(reads);
+});
+
 test("a stream leaves a paused node without waiting for its idle timeout", async () => {
   const nodes = [
     await startFakeNode(() => new Promise(() => undefined)),

@@ -23,6 +23,7 @@ const TIMEOUT_MS_MAX = 2 ** 31 - 1;
 // requests, so the pool leaves a silent node early only for one that has answered the same probe.
 const REQUEST_PROBE_INTERVAL_MS = 400;
 const PROBE_TIMEOUT_MS = 500;
+const STATUS_READ_TIMEOUT_MS = 8000;
 const PROBED_NODES_MAX = 8;
 /** No node can make the client wait for longer than this. */
 const RETRY_AFTER_MS_MAX = 10_000;
@@ -41,6 +42,8 @@ export interface PoolOptions extends TrustOptions {
 
 /** A node that fails a probe is unavailable if another passes it, and else stale. */
 type NodeState = "current" | "stale" | "unavailable";
+
+type StatusAnswer = "selectable" | "rate_limited" | "failed";
 
 /** Reports whether a request that got this HTTP status may succeed later or on another node. */
 export function isRetryableStatus(status: number): boolean {
@@ -74,6 +77,8 @@ export class NodePool {
   readonly #closeController = new AbortController();
   /** The nodes that have reported the pinned network since they were last unreachable, each with its genesis hash. */
   readonly #verifiedUrls = new Map<string, string>();
+  /** The unanswered probe of each node. */
+  readonly #statusReads = new Map<string, Promise<StatusAnswer>>();
 
   constructor({ urls, timeoutMs, ...options }: PoolOptions) {
     if (!Array.isArray(urls)) throw new BadRequest(`urls has type ${typeof urls}, expected an array`);
@@ -271,16 +276,39 @@ export class NodePool {
 
   /** Keeps the node at url if it passes a probe, and else selects the first other one that does, if any. */
   async #replaceFailedNode(url: string, acceptsRateLimit: boolean, signal?: AbortSignal): Promise<NodeState> {
-    if ((await probeNode(url, acceptsRateLimit)) || signal?.aborted) return "current";
+    if ((await this.#probeNode(url, acceptsRateLimit)) || signal?.aborted) return "current";
     const candidates = this.#listFromCurrent().filter((other) => other !== url);
     const probes = candidates.slice(0, PROBED_NODES_MAX).map(async (other) => {
-      if (await probeNode(other, acceptsRateLimit)) return other;
+      if (await this.#probeNode(other, acceptsRateLimit)) return other;
       throw new NetworkError("the node is not live");
     });
     const replacement = await Promise.any(probes).catch(() => undefined);
     if (replacement === undefined || signal?.aborted) return "stale";
     this.reportFailure(url, replacement);
     return "unavailable";
+  }
+
+  /**
+   * Reports whether the node answers in time with a status that isSelectable. A node that limits this client's rate may
+   * be stale, but it completes the requests that it has admitted, so it passes with acceptsRateLimit.
+   */
+  async #probeNode(url: string, acceptsRateLimit: boolean): Promise<boolean> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const timeout = new Promise<undefined>((resolve) => (timer = setTimeout(resolve, PROBE_TIMEOUT_MS)));
+    const answer = await Promise.race([this.#joinStatusRead(url), timeout]);
+    clearTimeout(timer);
+    return answer === "selectable" || (acceptsRateLimit && answer === "rate_limited");
+  }
+
+  /** The request outlasts its probe and serves later ones. A busy node must read an abandoned request anyway. */
+  #joinStatusRead(url: string): Promise<StatusAnswer> {
+    let answer = this.#statusReads.get(url);
+    if (!answer) {
+      const signal = AbortSignal.any([this.closeSignal, AbortSignal.timeout(STATUS_READ_TIMEOUT_MS)]);
+      answer = readStatus(url, signal).finally(() => this.#statusReads.delete(url));
+      this.#statusReads.set(url, answer);
+    }
+    return answer;
   }
 
   /** Yields each node once. A failure has selected the next node, or one that is known to be live. */
@@ -305,16 +333,13 @@ function rejectOtherExchange(failures: unknown[]): void {
   }
 }
 
-/**
- * Reports whether the node answers in time with a status that isSelectable. A node that limits this client's rate may
- * be stale, but it completes the requests that it has admitted, so it passes with acceptsRateLimit.
- */
-async function probeNode(url: string, acceptsRateLimit: boolean): Promise<boolean> {
+async function readStatus(url: string, signal: AbortSignal): Promise<StatusAnswer> {
   try {
-    const response = await fetch(`${url}/v1/status`, { signal: AbortSignal.timeout(PROBE_TIMEOUT_MS) });
-    return isSelectable((await response.json()) as wire.Status) || (acceptsRateLimit && response.status === 429);
+    const response = await fetch(`${url}/v1/status`, { signal });
+    if (isSelectable((await response.json()) as wire.Status)) return "selectable";
+    return response.status === 429 ? "rate_limited" : "failed";
   } catch {
-    return false;
+    return "failed";
   }
 }
 

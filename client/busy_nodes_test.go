@@ -1,0 +1,77 @@
+package client
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/api/traderstream"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/internal/util/wait"
+)
+
+// delayingNodes delays each handshake by handshakeDelay and each other request by requestDelay.
+type delayingNodes struct {
+	*memoryNodes
+	handshakeDelay, requestDelay atomic.Int64
+	// abandonedCount counts the requests that ended during their delay, each of which closes a connection.
+	abandonedCount, submissionCount atomic.Int64
+}
+
+func (d *delayingNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	delay := d.requestDelay.Load()
+	switch request.URL.Path {
+	case traderstream.Path:
+		delay = d.handshakeDelay.Load()
+	case api.SubmissionsPath:
+		d.submissionCount.Add(1)
+	}
+	if !wait.Sleep(request.Context(), time.Duration(delay)) {
+		d.abandonedCount.Add(1)
+		return nil, request.Context().Err()
+	}
+	return d.memoryNodes.RoundTrip(request)
+}
+
+func runWithDelayingNodes(t *testing.T, nodeCount int, test func(*testing.T, *delayingNodes, *traderFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := &delayingNodes{memoryNodes: newMemoryNodes(newMemoryLedger(t), make([]nodeBehavior, nodeCount)...)}
+		nodes.hasStreams = true
+		client := nodes.newClient().WithHTTPClient(&http.Client{Transport: nodes})
+		trader := require.Value(client.NewTrader(t.Context(), newTestKey(0), TraderOptions{Confirmation: ConfirmSubmitted}))
+		test(t, nodes, &traderFixture{nodes.memoryNodes, trader, t})
+		trader.Close()
+		time.Sleep(2 * nodepool.RequestTimeout) // The handshakes and probes end.
+	})
+}
+
+func TestProbesOfBusyNodesAbandonNoRequest(t *testing.T) {
+	runWithDelayingNodes(t, 3, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+		const delay = nodepool.RequestTimeout - time.Second
+		nodes.requestDelay.Store(int64(delay))
+		f.countRequests()
+		require.Value(f.Client().GetStatus(t.Context()))
+		time.Sleep(delay)
+		require.Equal(t, 0, nodes.abandonedCount.Load())
+		require.Equal(t, 1+3, f.countRequests())
+	})
+}
+
+func TestHandshakeTimeoutSelectsHTTPOnlyIfRequestsAreQuick(t *testing.T) {
+	for requestDelay, usesHTTP := range map[time.Duration]bool{0: true, 4 * time.Second: false} {
+		runWithDelayingNodes(t, 1, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+			nodes.requestDelay.Store(int64(requestDelay))
+			nodes.handshakeDelay.Store(int64(time.Hour))
+			getError := f.startCancel()
+			time.Sleep(requestDelay + 6*time.Second)
+			nodes.handshakeDelay.Store(0)
+			time.Sleep(20 * time.Second)
+			require.NoError(t, getError())
+			require.Equal(t, usesHTTP, nodes.submissionCount.Load() > 0)
+		})
+	}
+}
