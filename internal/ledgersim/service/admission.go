@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/egress"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
@@ -47,7 +49,7 @@ type admission struct {
 
 func newAdmission(local *replica) *admission {
 	return &admission{
-		replica: local, candidateMemory: httpapi.NewClassBudgets(candidateBytesMax), verifier: newVerifier(),
+		replica: local, candidateMemory: httpapi.NewClassBudgets(candidateBytesMax), verifier: newVerifier(local.isBlockLate),
 	}
 }
 
@@ -193,13 +195,25 @@ func mayDependOnHead(result ledger.SubmitResult) bool {
 // verifier spreads signature verification over the cores. Requests take turns for its slots, one
 // batch at a time, so a small request waits for one batch of each large one and not for all of them.
 type verifier struct {
-	slots chan struct{}
+	slots     *semaphore.Weighted
+	slotCount int
+	// While isBlockLate holds, each batch takes every slot. A replica that lacks processor time then keeps it for blocks and heartbeats.
+	isBlockLate func() bool
 }
 
-func newVerifier() *verifier { return &verifier{slots: make(chan struct{}, runtime.GOMAXPROCS(0))} }
+func newVerifier(isBlockLate func() bool) *verifier {
+	slotCount := runtime.GOMAXPROCS(0)
+	return &verifier{slots: semaphore.NewWeighted(int64(slotCount)), slotCount: slotCount, isBlockLate: isBlockLate}
+}
+
+// isBlockLate reports whether the next block should have been published an interval ago.
+func (r *replica) isBlockLate() bool {
+	headTime := time.UnixMilli(int64(r.feed.GetStreamTips()[0].GetHead().TimestampMs))
+	return !r.config.IsManual && r.group.GetAgreedTime().Sub(headTime) > 2*r.config.BlockInterval
+}
 
 func (v *verifier) verifyCandidates(ctx context.Context, candidates []ledgersim.Candidate) error {
-	batchSize := min(max(len(candidates)/cap(v.slots), signaturesPerBatchMin), signaturesPerBatchMax)
+	batchSize := min(max(len(candidates)/v.slotCount, signaturesPerBatchMin), signaturesPerBatchMax)
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	for len(candidates) > 0 {
@@ -212,14 +226,16 @@ func (v *verifier) verifyCandidates(ctx context.Context, candidates []ledgersim.
 		if signatureCount == 0 {
 			break
 		}
-		select {
-		case v.slots <- struct{}{}:
-		case <-ctx.Done():
+		weight := int64(1)
+		if v.isBlockLate() {
+			weight = int64(v.slotCount)
+		}
+		if v.slots.Acquire(ctx, weight) != nil {
 			return context.Cause(ctx)
 		}
 		batches.Go(func() {
 			ledgersim.VerifyCandidates(batch)
-			<-v.slots
+			v.slots.Release(weight)
 		})
 	}
 	return nil
