@@ -36,6 +36,8 @@ type Client struct {
 	// wrongIndexes holds the indexes of the endpoints that failed their last identity check.
 	wrongIndexes      sync.Map
 	hasDiscoveredURLs atomic.Bool
+	// submissionDuration is the time.Duration of the last answered call in SubmitTransactions.
+	submissionDuration atomic.Int64
 	// headHeight is the Follower's highest signed height.
 	headHeight atomic.Uint64
 	// readerIndex, unless nil, replaces activeIndex in FollowBlocks. The first stall there sets it.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,6 +57,31 @@ func TestSilentEndpointDelaysACallByAtMostTheSilenceTimeout(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowEndpoint answers each submission after delay.
+type slowEndpoint struct {
+	ledgerapi.Client
+	delay     time.Duration
+	callCount *atomic.Int64
+}
+
+func (e slowEndpoint) SubmitTransactions(context.Context, ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	e.callCount.Add(1)
+	time.Sleep(e.delay)
+	return nil, nil
+}
+
+func TestLedgerThatIsKnownToBeSlowGetsEachSubmissionOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endpoint := slowEndpoint{delay: submissionHedgeDelay + time.Second, callCount: new(atomic.Int64)}
+		client := &Client{endpoints: []ledgerapi.Client{endpoint, endpoint}}
+		for _, expectedCallCount := range []int64{2, 1} {
+			require.Value(client.SubmitTransactions(t.Context()))
+			time.Sleep(endpoint.delay)
+			require.Equal(t, expectedCallCount, endpoint.callCount.Swap(0))
+		}
+	})
 }
 
 func TestAccountQueryOfAClientIsNotHedged(t *testing.T) {

@@ -63,15 +63,21 @@ func (c *Client) GetAccountTable(ctx context.Context) (*ledgerapi.AccountTable, 
 	return c.endpoints[index].GetAccountTable(ctx)
 }
 
-// submissionHedgeDelay exceeds a loaded round trip to the leader, so that a batch is rarely sent twice.
+// submissionHedgeDelay exceeds a loaded round trip to the leader, so that a batch is rarely sent twice. Twice the last submission's
+// duration is added, because each copy costs a slow ledger another verification.
 const submissionHedgeDelay = 1500 * time.Millisecond
 
 // SubmitTransactions is ledgerapi.Client.SubmitTransactions on the first endpoint that answers.
 func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
 	submit := func(ctx context.Context, endpoint ledgerapi.Client) ([]ledger.SubmitResult, error) {
-		return endpoint.SubmitTransactions(ctx, signed...)
+		startTime := time.Now()
+		results, err := endpoint.SubmitTransactions(ctx, signed...)
+		if err == nil {
+			c.submissionDuration.Store(int64(time.Since(startTime)))
+		}
+		return results, err
 	}
-	return callInTurn(ctx, c, int(c.activeIndex.Load()), submissionHedgeDelay, submit)
+	return callInTurn(ctx, c, int(c.activeIndex.Load()), submissionHedgeDelay+2*time.Duration(c.submissionDuration.Load()), submit)
 }
 
 // RequestFunds is ledgerapi.Client.RequestFunds on the first endpoint that answers.
