@@ -63,12 +63,15 @@ type Options struct {
 	RequestsPerSecondMax int
 	// GetDelays is called at most once in 10 ms, and only while the Policy is used.
 	GetDelays func() Delays
+	// GetLedgerLimit, unless nil, is called with GetDelays. It returns the bytes of orders that the ledger takes in a second, or infinity.
+	GetLedgerLimit func() float64
 }
 
 // Policy is the Shares of a node, with a lock and a clock. It is safe for concurrent use.
 type Policy struct {
-	getDelays    func() Delays
-	retryWaitMax time.Duration
+	getDelays      func() Delays
+	getLedgerLimit func() float64
+	retryWaitMax   time.Duration
 	// awaited wakes Run.
 	awaited wait.Signal
 
@@ -82,7 +85,7 @@ type Policy struct {
 // NewPolicy returns a Policy. It calls no callback of AwaitCredit until it is used again or runs.
 func NewPolicy(options Options) *Policy {
 	interval := time.Duration(options.Profile.IntervalMs()) * time.Millisecond
-	p := &Policy{getDelays: options.GetDelays, retryWaitMax: max(interval, time.Second), awaited: wait.NewSignal()}
+	p := &Policy{getDelays: options.GetDelays, getLedgerLimit: options.GetLedgerLimit, retryWaitMax: max(interval, time.Second), awaited: wait.NewSignal()}
 	p.backpressure = NewBackpressure(options.Profile, time.Now())
 	requestsPerSecond := float64(options.RequestsPerSecondMax)
 	bytesPerSecond := requestsPerSecond * orderBytesPerRequest
@@ -111,8 +114,12 @@ func (p *Policy) lock() {
 	// The measurement takes other locks, for which the other callers must not wait.
 	p.sampleTime = now
 	p.mutex.Unlock()
-	delays := p.getDelays()
+	delays, ledgerLimit := p.getDelays(), math.Inf(1)
+	if p.getLedgerLimit != nil {
+		ledgerLimit = p.getLedgerLimit()
+	}
 	p.mutex.Lock()
+	p.shares[ClassOrder].SetDownstreamRate(ledgerLimit)
 	p.delays, now = delays, time.Now()
 	for class, delay := range [classCount]time.Duration{
 		ClassCostlyRead: delays.Processor, ClassOrder: max(delays.Processor, delays.Queue),

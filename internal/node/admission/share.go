@@ -49,6 +49,8 @@ type Share struct {
 	random   *rand.Rand
 	// totalPerSecondMax is the argument of LimitTotal.
 	totalPerSecondMax float64
+	// downstreamPerSecond is the argument of SetDownstreamRate.
+	downstreamPerSecond float64
 	// level is what each bucket has been offered so far, and rate its fair increase in one second.
 	level, rate float64
 	// fillRate is the actual increase. It exceeds rate while no work waits and a crowd leaves the total unused, because its debts can take
@@ -69,7 +71,7 @@ type Share struct {
 // NewShare returns a Share whose buckets are full.
 func NewShare(limits Limits, now time.Time) *Share {
 	s := &Share{
-		limits: limits, capacity: capacity{spareSeconds: spareDurationMax.Seconds()}, totalPerSecondMax: math.Inf(1),
+		limits: limits, capacity: capacity{spareSeconds: spareDurationMax.Seconds()}, totalPerSecondMax: math.Inf(1), downstreamPerSecond: math.Inf(1),
 		random: rand.New(rand.NewPCG(0, 0)), rate: limits.ClientPerSecondMax, fillRate: limits.ClientPerSecondMax, advanceTime: now, periodTime: now,
 	}
 	s.buckets, _ = simplelru.NewLRU(bucketsMax, func(_ string, forgotten *bucket) { // It fails only for a size below 1.
@@ -83,6 +85,11 @@ func NewShare(limits Limits, now time.Time) *Share {
 
 // LimitTotal caps what all clients together get in one second, whatever the delay. Infinity removes the cap.
 func (s *Share) LimitTotal(perSecond float64) { s.totalPerSecondMax = perSecond }
+
+// SetDownstreamRate caps the total at what the receiver of the work takes in a second, but not below Limits.TotalPerSecondMin.
+func (s *Share) SetDownstreamRate(perSecond float64) {
+	s.downstreamPerSecond = max(perSecond, s.limits.TotalPerSecondMin)
+}
 
 // Advance fills the buckets up to the time now, at which work waits for delay.
 func (s *Share) Advance(now time.Time, delay time.Duration) {
@@ -99,7 +106,7 @@ func (s *Share) Advance(now time.Time, delay time.Duration) {
 
 func (s *Share) updateRate(elapsed time.Duration) {
 	delay, hasCrowd := s.delaySum/time.Duration(s.delayCount), len(s.exhausted) >= crowdClientCount
-	total := min(s.totalPerSecondMax, s.capacity.update(&s.limits, elapsed, delay, s.periodCost, hasCrowd))
+	total := min(s.totalPerSecondMax, s.downstreamPerSecond, s.capacity.update(&s.limits, elapsed, delay, s.periodCost, hasCrowd))
 	rate := s.limits.ClientPerSecondMax
 	if total < rate*float64(len(s.active)+len(s.exhausted)+1) {
 		demands, unboundedCount := make([]float64, 0, len(s.active)), len(s.exhausted)

@@ -34,7 +34,7 @@ const (
 func (s *Server) newAdmissionPolicy() *admission.Policy {
 	return admission.NewPolicy(admission.Options{
 		Profile: s.options.Genesis.Profile(), RequestsPerSecondMax: cmp.Or(s.options.RequestsPerSecondMax, DefaultRequestsPerSecondMax),
-		GetDelays: s.measureDelays,
+		GetDelays: s.measureDelays, GetLedgerLimit: s.getLedgerLimit,
 	})
 }
 
@@ -56,6 +56,14 @@ func (s *Server) measureDelays() admission.Delays {
 		Processor: max(factor*max(s.options.getInputDelay(), s.traders.poller.GetDelay()), min(backlogDelay, backlogDelayMax)),
 		Queue:     orderDelay, UrgentQueue: max(urgentQueueDelay, verificationDelay/2),
 	}
+}
+
+// getLedgerLimit implements admission.Options.GetLedgerLimit. The orders of a halt would execute late, and delay the cancels that follow it.
+func (s *Server) getLedgerLimit() float64 {
+	if s.isLedgerSilent() {
+		return 0
+	}
+	return s.gateway.Forwarder.GetOrderLimit(s.options.getInputDelay())
 }
 
 // measureReplayDelay returns by how much a block waits longer for its outcomes than a tolerance of at least one interval, within which a node keeps pace.

@@ -139,6 +139,20 @@ func TestDelaySlowsCostlyReadsThenOrdersThenCancels(t *testing.T) {
 	}
 }
 
+func TestSilentLedgerLimitsOrdersButNoCancels(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.base.code.Store(ledger.SubmitCode(""))
+		n.startSubmission(api.StageQueued, signSellerOperation(0, protocol.NoOp{}))
+		time.Sleep(electionDurationMax)
+		n.floodNode(admission.ClassOrder, 0)
+		require.Equal(t, true, n.server.isShedding())
+		require.Equal(t, (*admission.Refusal)(nil), n.server.policy.Admit(admission.ClassUrgent, "0", 1, 0))
+		n.base.code.Store(ledger.SubmitAccepted)
+		n.floodNode(admission.ClassOrder, 0)
+		require.Equal(t, false, n.server.isShedding())
+	})
+}
+
 func TestFloodedNodeAdmitsAnIdleClientAWithdrawalAndARepetition(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		n.floodNode(admission.ClassOrder, time.Minute)

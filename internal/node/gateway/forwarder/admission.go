@@ -54,7 +54,11 @@ func (p *pool) getDelays() (delay, urgentDelay time.Duration) {
 		return 0, 0
 	}
 	// The delay does not grow while the ledger is silent, so an election is a wait and not an overload.
-	return p.queue.getDelay(p.lastAnswerTime), getListDelay(&p.queue.urgentLanes, p.lastAnswerTime)
+	urgentDelay = getListDelay(&p.queue.urgentLanes, p.lastAnswerTime)
+	if p.pacer.isLimiting() { // Its limit on orders drains the queue, and a second controller would make both oscillate.
+		return 0, urgentDelay
+	}
+	return p.queue.getDelay(p.lastAnswerTime), urgentDelay
 }
 
 func (p *pool) hasBacklog() bool { return p.queue.encodedBytes > p.inFlightBytesMax/4 }

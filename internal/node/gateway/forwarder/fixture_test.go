@@ -55,6 +55,9 @@ type fixture struct {
 	fault       linkFault
 	extraDelay  time.Duration
 	statusDelay time.Duration
+	// serviceTime is what each transaction takes of the ledger's processor, which is busy until idleTime.
+	serviceTime time.Duration
+	idleTime    time.Time
 	// searchedFrom is the height below which the ledger's index has expired.
 	searchedFrom uint64
 	// arrivals holds the transactions in the order in which they reached the ledger, in batchCount calls.
@@ -74,7 +77,7 @@ func runWithLedgerOptions(t *testing.T, accountCount int, options ledgersim.Opti
 		f := &fixture{t: t, keys: keys[1:], random: rand.New(rand.NewPCG(1, 0)), heights: map[ledger.Hash]uint64{}}
 		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), options))
 		f.Forwarder = New(Options{
-			ChainID: ledgertest.ChainID, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash, api.Stage) {},
+			ChainID: ledgertest.ChainID, Profile: options.Profile, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash, api.Stage) {},
 			GetSequence: func(address ledger.Address, lane uint8) (sequence uint64, _ bool) {
 				f.useLedger(func() { sequence = f.ledger.GetAccount(address).Sequences[lane] })
 				return sequence, true
@@ -107,6 +110,12 @@ func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledge
 	var requestDelay, extraDelay time.Duration
 	f.useLedger(func() { requestDelay, extraDelay = time.Duration(f.random.Int64N(int64(roundTrip))), f.extraDelay })
 	wait.Sleep(ctx, requestDelay)
+	var serviceDelay time.Duration
+	f.useLedger(func() {
+		serviceDelay = max(0, time.Until(f.idleTime)) + f.serviceTime*time.Duration(len(transactions))
+		f.idleTime = time.Now().Add(serviceDelay)
+	})
+	wait.Sleep(ctx, serviceDelay)
 	f.useLedger(func() {
 		f.arrivals, f.batchCount = append(f.arrivals, transactions...), f.batchCount+1
 		switch f.fault {

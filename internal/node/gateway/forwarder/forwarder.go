@@ -224,7 +224,12 @@ func (f *Forwarder) HandleBlock(firstHeight, headHeight uint64) {
 
 // HandleLedgerConnect must follow each new connection to the ledger's block stream. The ledger ends its streams
 // whenever it may have lost its mempool.
-func (f *Forwarder) HandleLedgerConnect() { f.updatePool(f.pool.resubmitAll) }
+func (f *Forwarder) HandleLedgerConnect() {
+	f.updatePool(func(now time.Time) {
+		f.pool.pacer.resetBaseline(now)
+		f.pool.resubmitAll(now)
+	})
+}
 
 func (f *Forwarder) updatePool(update func(now time.Time)) {
 	f.mutex.Lock()
@@ -260,6 +265,15 @@ func (f *Forwarder) GetDelays() (verification, queue, urgentQueue time.Duration)
 	queue, urgentQueue = f.pool.getDelays()
 	f.mutex.Unlock()
 	return max(0, f.intake.getDelay(time.Now())-f.pool.batchInterval), queue, urgentQueue
+}
+
+// GetOrderLimit returns the Transaction.WorkBytes of orders that the ledger takes from this node in a second, or infinity if it keeps up.
+// inputDelay is the current wait for the node's processor.
+func (f *Forwarder) GetOrderLimit(inputDelay time.Duration) float64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.pool.pacer.recordInputDelay(inputDelay)
+	return f.pool.pacer.computeOrderLimit(f.pool.queue.workBytes)
 }
 
 // GetRoom returns the memory that further orders of a client may take.

@@ -43,9 +43,17 @@ func (f *Forwarder) sendBatches(ctx context.Context) {
 	for f.queued.Receive(ctx) && window.Acquire(ctx, batchBytesMax) == nil {
 		f.mutex.Lock()
 		taken := f.pool.takeBatch(batchTransactionsMax, batchBytesMax, time.Now())
+		// The intake paces new transactions, so this pause ends before its next batch.
+		pause, awaitsAllowance := f.pool.batchInterval*7/8, false
+		if f.pool.pacer.isLimiting() {
+			pause, awaitsAllowance = pacedBatchInterval, f.pool.queue.entryCount > 0
+		}
 		f.mutex.Unlock()
 		if taken == nil {
 			window.Release(batchBytesMax)
+			if awaitsAllowance && wait.Sleep(ctx, f.pool.batchInterval) {
+				f.queued.Send()
+			}
 			continue
 		}
 		windowBytes := int64(min(max(taken.encodedBytes, f.pool.inFlightBytesMax/f.pool.inFlightBatchesMax), batchBytesMax))
@@ -59,8 +67,7 @@ func (f *Forwarder) sendBatches(ctx context.Context) {
 			f.updatePool(func(now time.Time) { f.pool.recordResults(taken, results, now) })
 		})
 		if taken.encodedBytes < batchBytesMax && len(taken.entries) < batchTransactionsMax {
-			// The intake paces new transactions, so this pause ends before its next batch.
-			wait.Sleep(ctx, f.pool.batchInterval*7/8)
+			wait.Sleep(ctx, pause)
 		}
 		f.queued.Send()
 	}

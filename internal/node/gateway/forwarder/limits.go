@@ -32,6 +32,8 @@ type limits struct {
 	// A silence of outageThreshold, a lost mempool or a fork leaves a backlog whose age says nothing about the ledger's
 	// capacity. For catchUpDuration after it, the queue reports no delay.
 	outageThreshold, catchUpDuration time.Duration
+	// pacingPeriod and ledgerDelayTarget configure the pacer.
+	pacingPeriod, ledgerDelayTarget time.Duration
 }
 
 func newLimits(profile ledger.Profile) limits {
@@ -45,6 +47,7 @@ func newLimits(profile ledger.Profile) limits {
 		confirmationBlocksMax:   uint64(countBlocks(15)),
 		overdueBytesPerBlockMax: 512 << 10 / countBlocks(3),
 		outageThreshold:         min(time.Second, 2*interval), catchUpDuration: max(time.Second, 2*interval),
+		pacingPeriod: min(interval, 500*time.Millisecond), ledgerDelayTarget: interval / 4,
 	}
 	if profile == ledger.ProfileFast { // Its links carry ten times as much.
 		result.inFlightBytesMax, result.inFlightBatchesMax = 2<<20, 32

@@ -85,6 +85,7 @@ type pool struct {
 	clientBytes map[string]int
 	signerBytes map[ledger.PublicKey]int
 
+	pacer pacer
 	queue queue
 	// overdueQueue holds the entries that more than omissionBlocks have omitted. One client can accumulate megabytes
 	// of them, such as behind a missing sequence number, so they get only the room that queue leaves in a batch.
@@ -108,8 +109,9 @@ type pool struct {
 }
 
 func newPool(options Options) *pool {
+	limits := newLimits(options.Profile)
 	return &pool{
-		limits: newLimits(options.Profile), signerBytes: make(map[ledger.PublicKey]int), isInvalid: options.IsInvalid,
+		limits: limits, pacer: newPacer(limits), signerBytes: make(map[ledger.PublicKey]int), isInvalid: options.IsInvalid,
 		findHeight: options.FindHeight, getSequence: options.GetSequence, handleChange: options.HandleChange, freeSequences: make(map[slot]uint64),
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},

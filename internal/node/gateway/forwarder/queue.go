@@ -31,6 +31,9 @@ type batch struct {
 	entries      []*entry
 	lanes        []*lane
 	encodedBytes int
+	// workBytes sums Transaction.WorkBytes, and urgentBytes that of the urgent entries.
+	workBytes, urgentBytes int
+	sendTime               time.Time
 	// firstOverdueIndex is the index of entries from which they came from pool.overdueQueue.
 	firstOverdueIndex int
 }
@@ -38,10 +41,10 @@ type batch struct {
 // queue orders the lanes by arrival.
 type queue struct {
 	// prefersUrgent puts first the lanes with an urgent entry, which thus promotes its predecessors.
-	prefersUrgent                bool
-	lanes                        map[laneKey]*lane
-	urgentLanes, deferrableLanes list.List
-	entryCount, encodedBytes     int
+	prefersUrgent                       bool
+	lanes                               map[laneKey]*lane
+	urgentLanes, deferrableLanes        list.List
+	entryCount, encodedBytes, workBytes int
 }
 
 func (q *queue) pushEntry(added *entry, now time.Time) {
@@ -64,6 +67,7 @@ func (q *queue) pushEntry(added *entry, now time.Time) {
 	})
 	q.entryCount++
 	q.encodedBytes += added.EncodedBytes
+	q.workBytes += added.WorkBytes
 	q.scheduleLane(target, now)
 }
 
@@ -81,23 +85,30 @@ func (q *queue) scheduleLane(target *lane, now time.Time) {
 	target.position, target.readyList, target.readyTime = readyList.PushBack(target), readyList, now
 }
 
-// fillBatch moves the entries of ready lanes to taken, until it has countMax or at least bytesMax.
-func (q *queue) fillBatch(taken *batch, countMax, bytesMax int) {
-	hasRoom := func() bool { return len(taken.entries) < countMax && taken.encodedBytes < bytesMax }
+// fillBatch moves the entries of ready lanes to taken, until it has countMax or at least bytesMax. Urgent lanes need no allowance.
+func (q *queue) fillBatch(taken *batch, countMax, bytesMax int, allowed allowance) {
 	for _, readyList := range []*list.List{&q.urgentLanes, &q.deferrableLanes} {
-		for readyList.Len() > 0 && hasRoom() {
+		hasRoom := func(source *lane) bool {
+			isAllowed := readyList == &q.urgentLanes || taken.workBytes < allowed.bytes ||
+				(taken.workBytes < allowed.agedBytes && taken.sendTime.Sub(source.readyTime) >= pacedWaitMax)
+			return isAllowed && len(taken.entries) < countMax && taken.encodedBytes < bytesMax
+		}
+		for readyList.Len() > 0 && hasRoom(readyList.Front().Value.(*lane)) {
 			source := readyList.Remove(readyList.Front()).(*lane)
 			source.position, source.readyList = nil, nil
 			source.batchCount++
 			taken.lanes = append(taken.lanes, source)
-			for ; len(source.waiting) > 0 && hasRoom(); source.waiting = source.waiting[1:] {
+			for ; len(source.waiting) > 0 && hasRoom(source); source.waiting = source.waiting[1:] {
 				first := source.waiting[0]
 				taken.entries = append(taken.entries, first)
 				taken.encodedBytes += first.EncodedBytes
+				taken.workBytes += first.WorkBytes
 				first.isAnswerOutdated = false
 				q.entryCount--
 				q.encodedBytes -= first.EncodedBytes
+				q.workBytes -= first.WorkBytes
 				if first.IsUrgent {
+					taken.urgentBytes += first.WorkBytes
 					source.urgentCount--
 				}
 			}

@@ -12,23 +12,26 @@ const holdTimeout = time.Hour
 
 // takeBatch returns the next batch to submit, or nil.
 func (p *pool) takeBatch(countMax, bytesMax int, now time.Time) *batch {
-	taken := new(batch)
-	p.queue.fillBatch(taken, countMax, bytesMax)
+	taken, allowed := &batch{sendTime: now}, p.pacer.refillAllowance(now)
+	p.queue.fillBatch(taken, countMax, bytesMax, allowed)
 	taken.firstOverdueIndex = len(taken.entries)
 	promptBytes := taken.encodedBytes
-	p.overdueQueue.fillBatch(taken, countMax, min(bytesMax, promptBytes+p.overdueBytesPerBlockMax-p.overdueBytes))
+	p.overdueQueue.fillBatch(taken, countMax, min(bytesMax, promptBytes+p.overdueBytesPerBlockMax-p.overdueBytes), allowed)
 	p.overdueBytes += taken.encodedBytes - promptBytes
 	if len(taken.entries) == 0 {
 		return nil
 	}
+	p.pacer.recordBatch(taken)
 	p.silenceStartTime.CompareAndSwap(nil, &now)
 	return taken
 }
 
 // recordResults ends the submission of a batch. results is nil if the ledger did not answer.
 func (p *pool) recordResults(finished *batch, results []ledger.SubmitResult, now time.Time) {
+	p.pacer.inFlightBytes -= finished.workBytes
 	if results != nil {
 		p.recordAnswer(now)
+		p.pacer.recordAnswer(finished, now, now.Before(p.catchUpEndTime))
 	}
 	for index, submitted := range finished.entries {
 		isOutdated := submitted.isAnswerOutdated

@@ -1,0 +1,180 @@
+package forwarder
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// journal/ledger-pacing.md has the measurements behind these values.
+const (
+	// Besides the urgent transactions, the limit always covers pacedBytesPerSecondMin. That exceeds the 200 orders which the admission
+	// policy admits at any delay.
+	pacedBytesPerSecondMin = 48 << 10
+	// pacedBatchInterval replaces limits.batchInterval while the rate is limited, because large batches cost the ledger less.
+	pacedBatchInterval = 80 * time.Millisecond
+	// The rate holds a lane back for at most pacedWaitMax, because its client may send the next cancel through another node.
+	pacedWaitMax = 500 * time.Millisecond
+	// The admission of orders aims at a queue of pacedQueueDuration, which keeps the limit in use, and corrects it within queueDrainDuration.
+	pacedQueueDuration = 150 * time.Millisecond
+	queueDrainDuration = time.Second
+
+	// The baseline is the least round trip of the last one to two times baselinePeriodCount periods.
+	baselinePeriodCount = 20
+	noBaseline          = time.Duration(math.MaxInt64)
+	// An answer waits for the node's own processor about localWaitCount times, which says nothing about the ledger.
+	localWaitCount = 3
+
+	// The limit starts after onsetPeriodCount periods in a row with onsetDelayRatio times delayTarget, or after one with severeDelayRatio times.
+	// The backlog of an outage or a fork needs catchUpPeriodCount periods.
+	onsetDelayRatio    = 2
+	severeDelayRatio   = 3
+	onsetPeriodCount   = 2
+	catchUpPeriodCount = 3
+	// The first limit is decreaseFactorMin times the answered rate, because the ledger has a backlog. Each later period with
+	// a delay lowers it by decreaseGain for each delayTarget of excess, but not below that, because a ledger with a backlog answers at its capacity.
+	decreaseFactorMin = 0.5
+	decreaseGain      = 0.05
+	// A decrease starts from at most answerRateMargin times the answered rate. Without the margin, the noise of that rate would only lower the limit.
+	answerRateMargin = 1.2
+	// A period with more than delayTarget adds congestionScoreStep to the score. One with less than a quarter of it takes 1 away.
+	congestionScoreStep = 3
+	congestionScoreMax  = 16
+)
+
+// pacer limits the rate of submissions while the ledger's answers show that they wait there. The orders then wait in the
+// pool instead, where urgent lanes pass them, and the ledger keeps the processor time for its blocks. Sizes are Transaction.WorkBytes.
+type pacer struct {
+	// period is the least time between two changes of the rate. delayTarget is by how much its median round trip may exceed the baseline.
+	period, delayTarget time.Duration
+
+	// baselines holds the least round trip of the current periods, and of those before. Only batches sent after resetTime count.
+	baselines   [2]time.Duration
+	resetTime   time.Time
+	periodCount int
+
+	// The current period has these answers, and has sent sentBytes.
+	periodStartTime                       time.Time
+	roundTrips                            []time.Duration
+	answeredBytes, urgentBytes, sentBytes int
+	// inputDelaySum adds up the period's inputDelayCount samples of the wait for the node's own processor.
+	inputDelaySum   time.Duration
+	inputDelayCount int
+	// answerRate is the smoothed bytes that the ledger answers in a second, and urgentRate the urgent part of that.
+	answerRate, urgentRate float64
+
+	// congestedPeriodCount counts the latest periods in a row whose delay exceeded onsetDelayRatio times delayTarget.
+	congestedPeriodCount int
+	// congestionScore is 0 unless bytesPerSecond is in force. That rises by one part in congestionScore in a period without delay,
+	// so a limit that one pause has caused ends at once, and a lasting one changes in small steps.
+	congestionScore int
+	bytesPerSecond  float64
+	// allowanceBytes is what may be sent at refillTime. Urgent lanes can make it negative.
+	allowanceBytes float64
+	refillTime     time.Time
+	inFlightBytes  int
+	// probeRatio is the part by which the next period may raise bytesPerSecond.
+	probeRatio float64
+}
+
+func newPacer(limits limits) pacer {
+	return pacer{period: limits.pacingPeriod, delayTarget: limits.ledgerDelayTarget, baselines: [2]time.Duration{noBaseline, noBaseline}}
+}
+
+func (p *pacer) getBaseline() time.Duration { return min(p.baselines[0], p.baselines[1]) }
+
+func (p *pacer) isLimiting() bool { return p.congestionScore > 0 }
+
+// allowance is the work up to which a batch takes lanes that are not urgent.
+type allowance struct {
+	// agedBytes applies to the lanes that have waited for pacedWaitMax, and bytes to the others.
+	bytes, agedBytes int
+}
+
+// refillAllowance lets aged lanes exceed the rate, but not the window, so that nothing accumulates at a ledger which has slowed further.
+func (p *pacer) refillAllowance(now time.Time) allowance {
+	if !p.isLimiting() {
+		return allowance{math.MaxInt, math.MaxInt}
+	}
+	p.allowanceBytes = min(p.allowanceBytes+p.bytesPerSecond*now.Sub(p.refillTime).Seconds(), 2*p.bytesPerSecond*pacedBatchInterval.Seconds())
+	p.refillTime = now
+	windowDuration := severeDelayRatio * p.delayTarget
+	if baseline := p.getBaseline(); baseline != noBaseline {
+		windowDuration += baseline
+	}
+	roomBytes := int(p.bytesPerSecond*windowDuration.Seconds()) - p.inFlightBytes
+	return allowance{bytes: min(int(p.allowanceBytes), roomBytes), agedBytes: roomBytes}
+}
+
+func (p *pacer) recordBatch(sent *batch) {
+	p.sentBytes, p.inFlightBytes = p.sentBytes+sent.workBytes, p.inFlightBytes+sent.workBytes
+	p.allowanceBytes = max(p.allowanceBytes-float64(sent.workBytes), -p.bytesPerSecond*p.period.Seconds())
+}
+
+func (p *pacer) recordInputDelay(delay time.Duration) {
+	p.inputDelaySum, p.inputDelayCount = p.inputDelaySum+delay, p.inputDelayCount+1
+}
+
+// resetBaseline must follow each change of the path to the ledger's leader.
+func (p *pacer) resetBaseline(now time.Time) {
+	p.baselines, p.resetTime, p.roundTrips = [2]time.Duration{noBaseline, noBaseline}, now, p.roundTrips[:0]
+}
+
+// recordAnswer also ends the period if that is due, so a silent ledger changes nothing.
+func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) {
+	p.answeredBytes, p.urgentBytes = p.answeredBytes+answered.workBytes, p.urgentBytes+answered.urgentBytes
+	if answered.sendTime.Before(p.resetTime) {
+		return
+	}
+	roundTrip := now.Sub(answered.sendTime)
+	p.roundTrips, p.baselines[0] = append(p.roundTrips, roundTrip), min(p.baselines[0], roundTrip)
+	elapsed := now.Sub(p.periodStartTime)
+	if elapsed < p.period {
+		return
+	}
+	slices.Sort(p.roundTrips)
+	delay := p.roundTrips[(len(p.roundTrips)-1)/2] - p.getBaseline()
+	delay = max(0, delay-localWaitCount*p.inputDelaySum/time.Duration(max(1, p.inputDelayCount)))
+	p.answerRate += (float64(p.answeredBytes)/elapsed.Seconds() - p.answerRate) / 2
+	p.urgentRate += (float64(p.urgentBytes)/elapsed.Seconds() - p.urgentRate) / 2
+	p.updateLimit(float64(delay)/float64(p.delayTarget), float64(p.sentBytes)/elapsed.Seconds(), isCatchingUp)
+	if p.periodCount++; p.periodCount%baselinePeriodCount == 0 {
+		p.baselines = [2]time.Duration{noBaseline, p.baselines[0]}
+	}
+	p.inputDelaySum, p.inputDelayCount = 0, 0
+	p.periodStartTime, p.roundTrips, p.answeredBytes, p.urgentBytes, p.sentBytes = now, p.roundTrips[:0], 0, 0, 0
+}
+
+// updateLimit follows a period whose median round trip exceeded the baseline by delayRatio times delayTarget.
+func (p *pacer) updateLimit(delayRatio, sendRate float64, isCatchingUp bool) {
+	if p.congestedPeriodCount++; delayRatio <= onsetDelayRatio {
+		p.congestedPeriodCount = 0
+	}
+	p.probeRatio = 0
+	switch {
+	case !p.isLimiting():
+		if p.congestedPeriodCount >= catchUpPeriodCount || (!isCatchingUp && (p.congestedPeriodCount >= onsetPeriodCount || delayRatio > severeDelayRatio)) {
+			p.bytesPerSecond, p.congestionScore = decreaseFactorMin*p.answerRate, 1
+		}
+	case delayRatio > 1:
+		decreased := min(p.bytesPerSecond, answerRateMargin*p.answerRate) * (1 - decreaseGain*(delayRatio-1))
+		p.bytesPerSecond = max(decreased, decreaseFactorMin*p.answerRate)
+		p.congestionScore = min(p.congestionScore+congestionScoreStep, congestionScoreMax)
+	default:
+		p.probeRatio = (1 - delayRatio) / float64(p.congestionScore)
+		p.bytesPerSecond = max(p.bytesPerSecond, min(p.bytesPerSecond*(1+p.probeRatio), 2*sendRate))
+		if 4*delayRatio < 1 {
+			p.congestionScore--
+		}
+	}
+	p.bytesPerSecond = max(p.bytesPerSecond, p.urgentRate+pacedBytesPerSecondMin)
+}
+
+// computeOrderLimit returns the bytes of orders that the node should admit in a second while queuedBytes wait, or infinity.
+func (p *pacer) computeOrderLimit(queuedBytes int) float64 {
+	if !p.isLimiting() {
+		return math.Inf(1)
+	}
+	missingBytes := p.bytesPerSecond*pacedQueueDuration.Seconds() - float64(queuedBytes)
+	return max(0, p.bytesPerSecond*(1+p.probeRatio)-p.urgentRate+missingBytes/queueDrainDuration.Seconds())
+}
