@@ -124,6 +124,15 @@ func TestOrderBeyondTheBoundOfItsResponseKeepsItsLastFill(t *testing.T) {
 }
 
 func TestDetailsFollowManyAmendmentsBehindTheBoundOnOtherFills(t *testing.T) {
+	require.Equal(t, "8.000", readFilledValueBehindOtherFills(t, 2*predecessorsMax))
+}
+
+func TestExpectedFailureDetailsFollowAnyNumberOfAmendments(t *testing.T) {
+	require.ExpectedFailure(t, "READ-12", readFilledValueBehindOtherFills(t, deepRecordsMax) == "")
+}
+
+// readFilledValueBehindOtherFills fills an order before and after detailFillsMax other fills, and then amends it amendmentCount times.
+func readFilledValueBehindOtherFills(t *testing.T, amendmentCount int) (filledValue string) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		publishRepeated := func(owner ledger.Address, operationCount int, newOperation func(uint64) protocol.Operation) {
 			var transactions []ledger.IncludedTransaction
@@ -146,9 +155,10 @@ func TestDetailsFollowManyAmendmentsBehindTheBoundOnOtherFills(t *testing.T) {
 		amendOrder(2)
 		publishRepeated(buyer, detailFillsMax, func(uint64) protocol.Operation { return bid })
 		fillHeight := fillOrder() // The scan of the account's fills finds this one, which must count once.
-		amendOrder(2 * predecessorsMax)
+		amendOrder(amendmentCount)
 		order, _ := n.readDetails()
-		require.Equal(t, "8.000", order.FilledValue)
 		require.Equal(t, fillHeight, order.LastFill.Height)
+		filledValue = order.FilledValue
 	})
+	return filledValue
 }

@@ -13,6 +13,10 @@ import (
 // MovementsMax bounds the memory of a statement, whose CSV takes about 200 bytes for each movement.
 const MovementsMax = 150_000
 
+// IndivisibleMovementsMax replaces MovementsMax if all movements have one block time, which no period can divide. It covers a fill for
+// each operation of the largest block of ledger.ProfileFast, and stays within the 96 MiB that a client reads.
+const IndivisibleMovementsMax = 400_000
+
 // TooLargeError means that the period has more than MovementsMax movements.
 type TooLargeError struct {
 	// SplitMs divides the period into two that each have a movement. It is 0 if one millisecond alone has too many.
@@ -26,7 +30,7 @@ func (e *TooLargeError) Error() string {
 		return fmt.Sprintf("the period needs a long replay; ask for the periods before and from the time %d", e.SplitMs)
 	}
 	if e.SplitMs == 0 {
-		return fmt.Sprintf("one block time of the period has more than %d rows; read the account's fills instead", MovementsMax)
+		return fmt.Sprintf("one block time of the period has more than %d rows; read the account's fills instead", IndivisibleMovementsMax)
 	}
 	return fmt.Sprintf("the statement has more than %d rows; ask for the periods before and from the time %d", MovementsMax, e.SplitMs)
 }
@@ -48,18 +52,27 @@ type Statement struct {
 	opening, closing             Totals
 	// movements is in ascending order of height.
 	movements []movement
+	// sameTimeCount of the first movements are known to have one block time.
+	sameTimeCount int
 }
 
-// checkSize returns a *TooLargeError that splits the period at the first movement beyond MovementsMax, if there is one.
+// checkSize returns a *TooLargeError that splits the period at the first movement beyond MovementsMax, if there is one, or after the first block time.
 func (s *Statement) checkSize() error {
 	if len(s.movements) <= MovementsMax {
 		return nil
 	}
-	s.sortMovements()
-	if splitMs := s.movements[MovementsMax].TimestampMs; splitMs > s.movements[0].TimestampMs {
-		return &TooLargeError{SplitMs: splitMs}
+	for s.sameTimeCount < len(s.movements) && s.movements[s.sameTimeCount].TimestampMs == s.movements[0].TimestampMs {
+		s.sameTimeCount++
 	}
-	return &TooLargeError{}
+	switch {
+	case s.sameTimeCount < len(s.movements):
+		s.sortMovements()
+		return &TooLargeError{SplitMs: max(s.movements[MovementsMax].TimestampMs, s.movements[0].TimestampMs+1)}
+	case len(s.movements) > IndivisibleMovementsMax:
+		return &TooLargeError{}
+	default:
+		return nil
+	}
 }
 
 func (s *Statement) sortMovements() {
