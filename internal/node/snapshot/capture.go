@@ -41,6 +41,8 @@ type saveRequest struct {
 	encode     func(io.Writer) error
 	// isFinished is set when the request has succeeded, has failed or has been replaced.
 	isFinished atomic.Bool
+	// isAbandoned is set by ShedCaptures, after which encode may fail.
+	isAbandoned atomic.Bool
 }
 
 func newCaptureQueue(chainLock sync.Locker) *captureQueue {
@@ -56,7 +58,11 @@ func (q *captureQueue) captureHead(chain *replay.Chain) {
 func (q *captureQueue) ShedCaptures(blockWeight int) {
 	q.captures = slices.DeleteFunc(q.captures, func(captured *capture) bool {
 		captured.starvedWeight += blockWeight
-		return captured.starvedWeight > starvedWeightMax
+		isAbandoned := captured.starvedWeight > starvedWeightMax
+		if captured.request != nil {
+			captured.request.isAbandoned.Store(isAbandoned)
+		}
+		return isAbandoned
 	})
 }
 

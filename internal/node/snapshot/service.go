@@ -100,6 +100,10 @@ func (s *Service) saveSnapshot(request *saveRequest) {
 	start := time.Now()
 	logger := s.store.logger.With("height", request.checkpoint.Height)
 	stateBytes, err := s.store.saveSnapshot(request.checkpoint, request.encode)
+	if err != nil && request.isAbandoned.Load() {
+		logger.Info("abandoned a snapshot for lack of processor time")
+		return
+	}
 	if err != nil {
 		s.Counters.SaveFailures.Add(1)
 		logger.Warn("saving a snapshot failed", "error", err)

@@ -263,3 +263,14 @@ func TestStarvedNodeTracksACaptureOnlyThroughLittleWork(t *testing.T) {
 		require.Equal(t, len(expectedHeights), len(node.captures))
 	}
 }
+
+func TestAbandonedSnapshotIsNoFailure(t *testing.T) {
+	node, producer := openNode(t, t.TempDir()), replaytest.NewProducer(testGenesis)
+	node.isDiskBusy = true
+	node.applyBlocks(produceBlocks(producer, 12, 1), 0)
+	node.ShedCaptures(starvedWeightMax + 1)
+	node.applyBlocks(produceBlocks(producer, 2, 1), 0)
+	node.saveQueued()
+	node.expectHeights()
+	require.Equal(t, 0, node.Counters.SaveFailures.Load())
+}
