@@ -132,7 +132,12 @@ func main() {
 	ledgerURL := flag.String("ledger", "", "URL of the ledger")
 	traderCount := flag.Int("traders", 0, "number of traders in the network's genesis")
 	ordersMax := flag.Int("orders-max", 0, "the network's orders_max")
+	followedURL := flag.String("follow", "", "URL of a node whose stream to follow, instead of sending transactions")
 	flag.Parse()
+	if *followedURL != "" {
+		followNode(*followedURL)
+		return
+	}
 	client, err := ledgerhttp.NewClient(*ledgerURL)
 	if err != nil {
 		log.Fatalf("-ledger: %v", err)
