@@ -124,10 +124,16 @@ func (t *levelTable) toggleInLadder(id levelID, order *Order) {
 }
 
 func (t *levelTable) flushLadders() {
+	var tasks []func()
+	toggleCount := 0
 	for market := range t.ladders {
-		t.ladders[market][protocol.Buy].flush()
-		t.ladders[market][protocol.Sell].flush()
+		for side := range t.ladders[market] {
+			if levels := &t.ladders[market][side]; len(levels.toggles) > 0 {
+				tasks, toggleCount = append(tasks, levels.applyToggles), toggleCount+len(levels.toggles)
+			}
+		}
 	}
+	dense.RunTasks(toggleCount, tasks...)
 }
 
 // CountUnfinished returns the number of levels and stops that FinishModifications would visit.

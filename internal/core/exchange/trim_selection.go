@@ -221,9 +221,11 @@ func (s *trimSelector) selectClosable(lists trimLists, stride, countMax int) (se
 
 // takeClosable returns the first countMax of sorted that their sides can lose, if each stands for stride orders.
 func (s *trimSelector) takeClosable(sorted []dense.SortEntry, stride, countMax int) []dense.SortEntry {
+	const prefetchDistance = 16
 	var takenCounts [protocol.MarketsMax][2]int
 	sizes, taken := s.book.ListSizes(), make([]dense.SortEntry, 0, min(countMax, len(sorted)))
 	for index := 0; index < len(sorted) && len(taken) < countMax; index++ {
+		dense.PrefetchNow(&sizes[sorted[min(index+prefetchDistance, len(sorted)-1)].Value])
 		order := &sizes[sorted[index].Value]
 		takenCount := &takenCounts[order.Market][order.Side]
 		if *takenCount += stride; *takenCount <= s.markets[order.Market].closableCounts[order.Side] {
