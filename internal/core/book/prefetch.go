@@ -19,7 +19,7 @@ type Prediction struct {
 	insertedHash, levelHash dense.KeyHash
 	level                   levelID
 	market                  protocol.MarketID
-	hasLevel                bool
+	hasLevel, isLadder      bool
 }
 
 // AddRemoval predicts the removal of account's order id.
@@ -32,6 +32,11 @@ func (p *Prediction) AddInsertion(account AccountID, request *protocol.PlaceOrde
 	p.insertedHash = orderKey{uint64(account), request.ID}.computeHash()
 	p.levelHash = newLevelKey(request.Market, request.Side, request.Price).computeHash()
 	p.account, p.market = account, request.Market
+}
+
+// AddLadder predicts a visit of account's orders in market.
+func (p *Prediction) AddLadder(account AccountID, market protocol.MarketID) {
+	p.account, p.market, p.isLadder = account, market, true
 }
 
 // PrefetchEntries loads the index entries of p.
@@ -73,6 +78,10 @@ func (b *Book) PrefetchNeighbours(queue *dense.PrefetchQueue, p *Prediction) {
 	if p.insertedHash != 0 {
 		dense.Prefetch(queue, &b.getNode(b.FindNewest(p.account, p.market)).inAccount)
 	}
+	if p.isLadder {
+		list := b.accounts.getList(p.account, p.market)
+		b.PrefetchOrders(queue, []Slot{list.oldest, list.newest})
+	}
 	if p.hasLevel {
 		dense.Prefetch(queue, &b.getNode(b.levels.get(p.level).newest).inLevel)
 	}
@@ -84,27 +93,28 @@ const PrefetchCountMax = 32
 // PrefetchQuotes loads what the insertion of up to PrefetchCountMax quotes modifies, except the lists of account. They have
 // the market and the side of first, and consecutive ids from its id on. It flushes queue.
 func (b *Book) PrefetchQuotes(queue *dense.PrefetchQueue, account AccountID, first *protocol.PlaceOrder, quotes []protocol.Quote) {
-	var levelHashes [PrefetchCountMax]dense.KeyHash
-	for index := range quotes {
-		levelHashes[index] = newLevelKey(first.Market, first.Side, quotes[index].Price).computeHash()
-		b.levels.idByKey.Prefetch(queue, levelHashes[index])
-	}
-	for index, slot := 0, b.allocator.lowestEmpty; index < len(quotes); index++ {
-		b.slotByID.Prefetch(queue, orderKey{uint64(account), first.ID + uint64(index)}.computeHash())
-		if int(slot) < len(b.sizes) {
-			dense.Prefetch(queue, b.getNode(slot))
-			dense.Prefetch(queue, &b.sizes[slot])
-			slot = b.allocator.findEmpty(slot + 1)
-		}
+	b.PrefetchQuoteEntries(queue, account, first, quotes)
+	for count, slot := 0, b.allocator.lowestEmpty; count < len(quotes) && int(slot) < len(b.sizes); count++ {
+		dense.Prefetch(queue, b.getNode(slot))
+		dense.Prefetch(queue, &b.sizes[slot])
+		slot = b.allocator.findEmpty(slot + 1)
 	}
 	queue.Flush()
 	ids := make([]levelID, 0, PrefetchCountMax)
-	for _, hash := range levelHashes[:len(quotes)] {
-		if id, found := b.levels.idByKey.Predict(hash); found {
+	for _, quote := range quotes {
+		if id, found := b.levels.idByKey.Predict(newLevelKey(first.Market, first.Side, quote.Price).computeHash()); found {
 			ids = append(ids, levelID(id))
 		}
 	}
 	b.prefetchNewest(queue, ids)
+}
+
+// PrefetchQuoteEntries is the first stage of PrefetchQuotes.
+func (b *Book) PrefetchQuoteEntries(queue *dense.PrefetchQueue, account AccountID, first *protocol.PlaceOrder, quotes []protocol.Quote) {
+	for index, quote := range quotes {
+		b.levels.idByKey.Prefetch(queue, newLevelKey(first.Market, first.Side, quote.Price).computeHash())
+		b.slotByID.Prefetch(queue, orderKey{uint64(account), first.ID + uint64(index)}.computeHash())
+	}
 }
 
 // PrefetchOrders is the first stage of loading what the removal of slots modifies. PrefetchIndexEntries and PrefetchAccountLists follow.

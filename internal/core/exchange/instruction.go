@@ -165,6 +165,8 @@ func (i *instruction) predictAccesses() {
 		i.prediction.AddRemoval(i.sender.account, operation.ID)
 	case protocol.PlaceOrder:
 		i.prediction.AddInsertion(i.sender.account, &operation)
+	case protocol.ReplaceLadder:
+		i.prediction.AddLadder(i.sender.account, operation.Market)
 	case protocol.ReplaceOrder:
 		i.prediction.AddRemoval(i.sender.account, operation.ID)
 		i.prediction.AddInsertion(i.sender.account, &operation.Order)

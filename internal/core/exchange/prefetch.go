@@ -31,8 +31,26 @@ func (x *executor) prefetchInstructions(batch []instruction) {
 	queue.Flush()
 	for index := range batch {
 		x.book.PrefetchNeighbours(queue, &batch[index].prediction)
+		if ladder, isLadder := batch[index].operation.(protocol.ReplaceLadder); isLadder {
+			x.prefetchShortLadder(batch[index].sender.account, &ladder)
+		}
 	}
 	queue.Flush()
+}
+
+// prefetchShortLadder begins prefetchQuotes for a ladder with too few quotes to overlap their cache misses by itself.
+func (x *executor) prefetchShortLadder(account book.AccountID, ladder *protocol.ReplaceLadder) {
+	const quoteCountMax = 8
+	if ladder.CountQuotes() > quoteCountMax {
+		return
+	}
+	sides := newLadderSides(ladder, make([]protocol.QuoteOutcome, quoteCountMax))
+	for index := range sides {
+		if side := &sides[index]; len(side.quotes) > 0 {
+			x.book.PrefetchQuoteEntries(&x.prefetches, account, side.selectOrder(0), side.quotes)
+		}
+	}
+	x.prefetches.Flush()
 }
 
 // prefetchQuotes loads what placing a batch of the quotes of side, from first on, modifies outside the sender's account.
