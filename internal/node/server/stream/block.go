@@ -53,31 +53,14 @@ func (b *block) getUpdate(t topic) *update {
 	return b.updates[t.name]
 }
 
-// ownerIndex holds, for each address, the indexes of its records in one list.
-type ownerIndex map[ledger.Address][]int32
-
 type accountIndex struct {
-	orders, fills, deposits, transfers, paid, deferrals, queued, rejections ownerIndex
-}
-
-// indexByOwner lists each record under the two addresses of getOwners, which may be equal.
-func indexByOwner[T any](records []T, getOwners func(*T) (first, second ledger.Address)) ownerIndex {
-	owners := make(ownerIndex)
-	for index := 0; index < len(records); {
-		// The quotes of a ladder are consecutive, and share one search of the map.
-		first, second := getOwners(&records[index])
-		indexes, startCount := owners[first], len(owners[first])
-		for ; index < len(records); index++ {
-			if nextFirst, nextSecond := getOwners(&records[index]); nextFirst != first || nextSecond != second {
-				break
-			}
-			indexes = append(indexes, int32(index))
-		}
-		if owners[first] = indexes; second != first {
-			owners[second] = append(owners[second], indexes[startCount:]...)
-		}
-	}
-	return owners
+	orders       ownerIndex[history.Order]
+	fills        ownerIndex[history.Fill]
+	deposits     ownerIndex[history.Deposit]
+	transfers    ownerIndex[history.TokenTransfer]
+	paid, queued ownerIndex[history.Payout]
+	deferrals    ownerIndex[payout.Deferral]
+	rejections   ownerIndex[history.Rejection]
 }
 
 func newAccountIndex(records *history.Records) *accountIndex {
@@ -95,21 +78,17 @@ func newAccountIndex(records *history.Records) *accountIndex {
 	}
 }
 
-func selectRecords[T any](records []T, indexes []int32) []T {
-	return render.MapList(indexes, func(index int32) T { return records[index] })
-}
-
 // selectAccountRecords copies the records of owner to selected, so that an unsent update does not keep its whole block alive.
 func (b *block) selectAccountRecords(owner ledger.Address, selected *history.Records) {
 	if b.accounts == nil {
 		b.accounts = newAccountIndex(b.Records)
 	}
-	selected.Orders = selectRecords(b.Orders, b.accounts.orders[owner])
-	selected.Fills = selectRecords(b.Fills, b.accounts.fills[owner])
-	selected.Deposits = selectRecords(b.Deposits, b.accounts.deposits[owner])
-	selected.TokenTransfers = selectRecords(b.TokenTransfers, b.accounts.transfers[owner])
-	selected.Paid = selectRecords(b.Paid, b.accounts.paid[owner])
-	selected.Deferrals = selectRecords(b.Deferrals, b.accounts.deferrals[owner])
-	selected.Queued = selectRecords(b.Queued, b.accounts.queued[owner])
-	selected.Rejections = selectRecords(b.Rejections, b.accounts.rejections[owner])
+	selected.Orders = b.accounts.orders.selectRecords(owner)
+	selected.Fills = b.accounts.fills.selectRecords(owner)
+	selected.Deposits = b.accounts.deposits.selectRecords(owner)
+	selected.TokenTransfers = b.accounts.transfers.selectRecords(owner)
+	selected.Paid = b.accounts.paid.selectRecords(owner)
+	selected.Deferrals = b.accounts.deferrals.selectRecords(owner)
+	selected.Queued = b.accounts.queued.selectRecords(owner)
+	selected.Rejections = b.accounts.rejections.selectRecords(owner)
 }

@@ -1,0 +1,30 @@
+package stream
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+func TestOwnerIndexSelectsEachRecordOnceAndInOrder(t *testing.T) {
+	type transfer struct{ index, from, to int }
+	getAddress := func(number int) ledger.Address { return ledger.Address{byte(number), byte(number >> 8)} }
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, ownerCount := range []int{0, 2, 300} {
+		records := make([]transfer, 10*ownerCount)
+		for index := range records {
+			records[index] = transfer{index, random.IntN(ownerCount), random.IntN(ownerCount)}
+		}
+		index := indexByOwner(records, func(r *transfer) (_, _ ledger.Address) { return getAddress(r.from), getAddress(r.to) })
+		for owner := range ownerCount + 1 {
+			expected := slices.DeleteFunc(slices.Clone(records), func(r transfer) bool { return r.from != owner && r.to != owner })
+			require.Equal(t, true, slices.Equal(expected, index.selectRecords(getAddress(owner))))
+		}
+		sizeBytes := cap(index.runs)*int(unsafe.Sizeof(ownerRun{})) + 4*cap(index.firstNumbers)
+		require.Equal(t, true, sizeBytes <= 4+2*40*len(records))
+	}
+}
