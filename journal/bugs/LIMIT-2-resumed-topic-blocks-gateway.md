@@ -20,8 +20,10 @@ The script for LIMIT-3 later ended with a set-up error, because the gateway's re
 The test machine's cores were at times four times as slow, when even a signer with 14 cores and no subscriber fell 40 blocks behind. And the bug was not gone:
 rendering took 0.9 of the gateway's two cores, and while the replay is behind, the history and every stream waited for it, so one run had no update in 30 s.
 
-**Fix:** A large update is rendered part by part, and only while no block waits for the replay or the history. A live gateway with several cores indexes beside its replay.
+**Fix:** A large update is rendered part by part, and pauses while the replay or the history has a backlog. A live gateway with several cores indexes beside its replay.
 
 **Cost:** Makers' topics are the first to fall behind. A gateway that catches up shares its memory bandwidth with its history.
 
-**Test:** `TestLargeUpdateYieldsToTheFeedBetweenItsParts`, `TestLargeUpdateWaitsForTheReplayAndTheHistory`, `TestOnlyALiveGatewayIndexesWhileItsReplayIsBehind`.
+**Rejected:** Pausing for every block, as a signer does. That left the makers' topics half of a core on a gateway, so they fell behind, and its memory rose from 2.4 to 3.6 GiB.
+
+**Test:** `TestGatewayRendersBesideOneBlockButNotBesideABacklog`, `TestLargeUpdateYieldsToTheFeedBetweenItsParts`, `TestLargeUpdateWaitsForTheReplayAndTheHistory`, `TestOnlyALiveGatewayIndexesWhileItsReplayIsBehind`.

@@ -115,14 +115,21 @@ func (s *Server) indexBlocks(ctx context.Context) {
 	}
 }
 
-// waitForFeed implements stream.Hub.WaitForFeed. Otherwise large updates could take the processor time that keeps the replay
-// current, and a node that is behind neither indexes nor publishes a block.
+// waitForFeed implements stream.Hub.WaitForFeed. Otherwise large updates could take the processor time that keeps the replay and the
+// history current. Beside a gateway's replay and history, they may use a core while each of those has only one block to do.
 func (s *Server) waitForFeed() {
 	ctx, cancel := context.WithTimeout(s.lifetime, feedWaitTimeout)
 	defer cancel()
-	for s.options.Gate.Wait(ctx) == nil {
+	for ctx.Err() == nil {
+		var toleratedBlocks uint64
+		if s.indexesBesideReplay() {
+			toleratedBlocks = 1
+		}
+		if status := s.options.Backend.GetStatus(); toleratedBlocks == 0 || status.LedgerHeight > status.Head.Height+toleratedBlocks {
+			_ = s.options.Gate.Wait(ctx) // The loop checks ctx.
+		}
 		head, replaced := s.history.GetHead()
-		if head.Height >= s.hub.GetNodeHeight() {
+		if head.Height+toleratedBlocks >= s.hub.GetNodeHeight() {
 			return
 		}
 		select {

@@ -150,3 +150,18 @@ func TestOnlyALiveGatewayIndexesWhileItsReplayIsBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestGatewayRendersBesideOneBlockButNotBesideABacklog(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0))))
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.options.IsGateway = true
+		gateway := require.Value(New(n.options))
+		gateway.options.Gate.BeginBlock()
+		for lagBlocks, expected := range map[uint64]time.Duration{1: 0, 2: feedWaitTimeout} {
+			n.status.Store(&NodeStatus{State: api.StateLive, LedgerHeight: n.Height() + lagBlocks})
+			startTime := time.Now()
+			gateway.waitForFeed()
+			require.Equal(t, expected, time.Since(startTime))
+		}
+	})
+}
