@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/resumption"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/peer"
@@ -62,9 +63,11 @@ func (r *recovery) computeSnapshotHeightMin(headHeight uint64) uint64 {
 
 func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
 	request := snapshot.FetchRequest{
-		Sources:      r.drawSnapshotSources(httpClient),
-		Ledger:       r.ledger,
-		CheckEpoch:   r.checkSnapshotEpoch,
+		Sources: r.drawSnapshotSources(httpClient),
+		Ledger:  r.ledger,
+		CheckEpoch: func(ctx context.Context, certifying ledger.Header) error {
+			return errors.Join(r.checkSnapshotEpoch(ctx, certifying), r.checkSkippedHeads(ctx, certifying))
+		},
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.computeSnapshotHeightMin(r.status.GetStatus().Head.Height) },
 	}
@@ -94,6 +97,31 @@ func (r *recovery) checkSnapshotEpoch(ctx context.Context, certifying ledger.Hea
 		return errors.Join(fmt.Errorf("its certificate is of the earlier epoch %d or of a retired key, and the ledger does not serve its block %d", certifying.GetEpoch(), certifying.Height), err)
 	}
 	return nil
+}
+
+// checkSkippedHeads refuses a snapshot that may be on a branch without the node's highest final block, because only a replay then
+// halts with the evidence. Without the ledger's answer, it accepts one whose certificate has the epoch of the node's heads.
+func (r *recovery) checkSkippedHeads(ctx context.Context, certifying ledger.Header) error {
+	var heads resumption.Heads
+	r.steps.runStep(func() { heads = r.steps.controller.GetHeads() })
+	final, found := heads.FindFinal()
+	isSameEpoch := certifying.GetEpoch() <= heads.GetLast().GetEpoch()
+	if !found || r.genesis.ChainID.IsEVM() || (isSameEpoch && r.steps.follower.IsLedgerUnreachable()) {
+		return nil
+	}
+	served, err := r.ledger.GetHeads(ctx, final.Height)
+	for _, encoded := range served.Headers {
+		if header, err := ledger.DecodeHeader(encoded); err == nil && header.Height == final.Height {
+			if hash := header.ComputeHash(r.genesis.ChainID); hash != final.Hash {
+				return fmt.Errorf("this node's final block %d has hash %s, and the ledger's has %s", final.Height, final.Hash, hash)
+			}
+			return nil
+		}
+	}
+	if isSameEpoch {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("its certificate is of the later epoch %d, and the ledger does not serve this node's final block %d", certifying.GetEpoch(), final.Height), err)
 }
 
 func (r *recovery) drawSnapshotSources(httpClient *http.Client) (sources []snapshot.Source) {

@@ -152,6 +152,40 @@ func TestSnapshotOfAnEarlierEpochIsLoadedOnlyIfTheLedgerHasKeptIt(t *testing.T) 
 	}
 }
 
+func TestSnapshotSkipsTheSavedHeadsOnlyIfTheLedgerHasTheirFinalBlock(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, 2)
+	network.produceCertifiedSnapshot(network.nodes...)
+	source, node := network.nodes[0], network.nodes[1]
+	for name, isKept := range map[string]bool{"kept": true, "lost": false} {
+		node.stop()
+		heads := require.Value(network.ledger.Client.GetHeads(t.Context(), 5))
+		if !isKept {
+			var parent ledger.Hash
+			for index := range heads.Headers {
+				lost := ledger.Block{Header: ledger.Header{Height: uint64(3 + index), Parent: parent}}
+				heads.Headers[index] = ledger.TrimSignedHeader(lost.Sign(network.genesis.ChainID, replaytest.ProducerKey()))
+				parent = lost.ComputeHash(network.genesis.ChainID)
+			}
+		}
+		node.config.DataDirectory, node.config.Peer.Seeds = t.TempDir(), []string{source.config.Peer.GetEndpoint()}
+		require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, "ledger-heads.json"), require.Value(json.Marshal(heads)), 0o600))
+		node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
+			config.HandleBlock = func(ctx context.Context, _ *replay.VerifiedBlock, _ uint64) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		}}
+		node.start()
+		waittest.WaitUntil(t, "the snapshot is fetched or refused", func() bool {
+			return node.getMetric("kaldera_snapshots_fetched_total") > 0 || (!isKept && node.getMetric("kaldera_snapshot_fetch_failures_total") >= 3)
+		})
+		if isLoaded := node.getMetric("kaldera_snapshots_fetched_total") > 0; isLoaded != isKept {
+			t.Errorf("%s: the snapshot is loaded: %t, expected %t", name, isLoaded, isKept)
+		}
+	}
+}
+
 func TestHaltedNodeAndNodeWithoutALedgerLinkReport(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(t, 2)

@@ -8,6 +8,12 @@
 
 **Fix:** `checkSavedHeads` runs before each block up to the saved height. It halts at a later epoch at a final height, and at another final block in any epoch. The saved heads stay as the evidence.
 
-**Cost:** Such a node must now be emptied like one that kept running. A node that skips the saved height with a peer's snapshot is still not compared.
+**Cost:** Such a node must now be emptied like one that kept running.
+
+**Second fix:** A node that skipped the saved height with a peer's snapshot was still not compared. It now asks the ledger for its highest final block first, and refuses every snapshot if that differs.
+The replay then halts it as above. Halting on the answer itself was rejected, because an abandoned mirror or a leaked key could then halt a correct node.
+
+**Its cost:** One query for each snapshot. A node without a ledger link that has older data loads no snapshot of a later epoch, and needs the blocks or an empty `data/`.
+Without a link it still misses a loss if the ledger has reused its epoch. `TestSnapshotSkipsTheSavedHeadsOnlyIfTheLedgerHasTheirFinalBlock` replaces the controller's expected failure.
 
 **Test:** `TestRestartedNodeHaltsWhetherItsSnapshotOrOnlyItsSavedHeadsHaveALostBlock`, whose predecessor required the wrong behaviour, and `TestRestartedNodeHaltsOnlyIfItsSavedFinalBlockDiffersInTheSameEpoch`.

@@ -33,6 +33,15 @@ func (h Heads) GetLast() *ledger.Header {
 	return &h.decoded[len(h.decoded)-1]
 }
 
+// FindFinal returns the block that is final at h, unless h has too few headers to name it.
+func (h Heads) FindFinal() (_ ledger.BlockRef, found bool) {
+	if len(h.decoded) < ledger.FinalityDepth {
+		return ledger.BlockRef{}, false
+	}
+	child := &h.decoded[len(h.decoded)-ledger.FinalityDepth]
+	return ledger.BlockRef{Height: child.Height - 1, Hash: child.Parent}, child.Height > 0
+}
+
 // Extend returns the heads that end with block, which must be verified. They keep those of h that are its ancestors.
 func (h Heads) Extend(chainID ledger.ChainID, block *ledger.Block) Heads {
 	end := 1 + slices.IndexFunc(h.decoded, func(header ledger.Header) bool {
