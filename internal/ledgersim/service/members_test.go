@@ -150,5 +150,7 @@ func TestRemovedReplicaThatReturnsWithABackupLearnsOfItsRemoval(t *testing.T) {
 	f.Directories[0] = backup
 	f.Reboot(0)
 	f.Start(0)
-	f.waitForJoinError(0, "has been removed")
+	waittest.WaitUntil(t, "the replica knows of its removal", func() bool {
+		return require.Value(f.Servers[0].Client.GetReplicaStatus(t.Context())).IsRemoved
+	})
 }
