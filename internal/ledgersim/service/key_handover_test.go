@@ -1,8 +1,12 @@
 package service_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -118,6 +122,47 @@ func TestReplicaThatSleepsThroughAHandoverRejoinsAndTheRetiredKeyDoesNot(t *test
 	f.waitForRoles()
 	f.expectHead(head, f.indexes...)
 	waitForRetirement(t, f.Directories[followers[1]])
+}
+
+func TestEmptyReplicaWithOnlyTheNextKeyCopiesNoChainFromBeforeTheHandover(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	for _, directory := range f.Directories {
+		saveNextKey(t, directory)
+	}
+	f.Stop(0)
+	backup := copyDirectory(t, f.Directories[0])
+	f.Start(0)
+	f.waitForRoles()
+	require.Value(handOverKey(f.Fixture, ledgertest.NewProducerKey(), f.Keys[0]))
+	head := f.ProduceBlocks(2)
+	f.waitForHead(head, 2)
+	waitForRetirement(t, f.Directories[1])
+	f.Stop(0, 1, 2)
+	f.Directories[0] = backup
+	f.ReplaceDisk(1)
+	f.Start(0)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := f.CreateConfig(1)
+	config.Membership.Listener = require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer config.Membership.Listener.Close()
+	config.Logger = slog.New(slog.NewTextHandler(warningWriter{cancel}, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	_, err := service.Open(ctx, f.Directories[1], config)
+	require.ErrorContains(t, err, "start a replica that has the handover")
+	f.Start(2, 1)
+	require.Equal(t, head.Height, require.Value(f.Servers[1].Client.GetReplicaStatus(t.Context())).Height)
+}
+
+// warningWriter calls onWaiting once an empty replica reports that it has tried every source.
+type warningWriter struct{ onWaiting func() }
+
+func (w warningWriter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("waiting for another replica")) {
+		w.onWaiting()
+	}
+	return len(line), nil
 }
 
 func TestLargestAuthorityApprovesAHandoverAndTheLargestReportIsRead(t *testing.T) {

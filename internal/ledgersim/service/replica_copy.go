@@ -45,6 +45,8 @@ type constantFiles struct {
 	Attachment    []byte            `json:"attachment"`
 	InstanceID    []byte            `json:"instance_id"`
 	IsDevelopment bool              `json:"is_development"`
+	// HeadKey is the producer key of the sender's head. Releases up to 699c950e send none.
+	HeadKey ledger.PublicKey `json:"head_key,omitzero"`
 }
 
 // copyDirectory completes a directory that holds only the producer key. It retries until ctx ends, so that
@@ -124,6 +126,10 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, address string, files c
 	// A chain that exists already may be ahead of the other replica's, and catches up like any other.
 	_, err = r.directory.Chain.LoadHeadHeight()
 	if errors.Is(err, store.ErrNotFound) {
+		if !files.HeadKey.IsZero() && r.keys.findKey(files.HeadKey) == nil { // With that chain, every start would fail.
+			return fmt.Errorf("the chain of replica %s has producer key %s, which this directory lacks; start a replica that has the handover, "+
+				"or restart this one with the key files of that replica", address, files.HeadKey)
+		}
 		err = r.peers.FetchAddress(ctx, address, chainCopyPath, r.directory.Chain.Import)
 	}
 	if err != nil {
@@ -134,6 +140,7 @@ func (r *replica) copyDirectoryFrom(ctx context.Context, address string, files c
 
 func (r *replica) getConstantFiles(*http.Request) (files constantFiles, err error) {
 	files.Genesis, files.IsDevelopment = r.genesis, r.directory.HasEntry(datadir.DevelopmentFileName)
+	files.HeadKey = r.getProducerPublicKey()
 	if r.faucetKey != nil {
 		seed := r.faucetKey.Seed()
 		files.FaucetSeed = seed[:]
