@@ -6,5 +6,7 @@
 - **Fix:** Both commands give Pebble a file system on which the first write without space blocks for ever. The command then deletes its partial chain and returns the error.
   Each was run on ten disks of 8 kB to 200 MB. All 12 failures had one error line, and succeeded when repeated on a larger disk.
 - **Rejected:** Waiting for space, as a replica does, would hang a scheduled backup.
-- **Cost:** The blocked goroutines remain until the command exits. An exceeded quota (`EDQUOT`) still ends the process in Pebble, as does a disk that fills during a restore's last step, which reopens the finished chain.
-- **Tests:** `TestRunUntilFullReturnsTheErrorThatPebbleWouldExitWith`, and the script `tool400_backup_on_full_disk.py`.
+- **Cost:** The blocked goroutines remain until the command exits.
+- **Second fix:** Pebble's wrapper knows only `ENOSPC`, so an exceeded quota still ended the process. So did a disk that filled during a restore's last step, which reopens the finished chain.
+  The replicas' own wrapper now serves both errors and that step, after which the restore deletes its chain and manifest. The quota was only injected, never a real one.
+- **Tests:** `TestRunUntilFullReturnsTheErrorThatPebbleWouldExitWith`, `TestRestoreThatExceedsAQuotaInItsLastStepLeavesNoLedger`, and the script `tool400_backup_on_full_disk.py`.

@@ -15,10 +15,10 @@ import (
 )
 
 func TestRunUntilFullReturnsTheErrorThatPebbleWouldExitWith(t *testing.T) {
-	for suffix, expected := range map[string]error{".log": syscall.ENOSPC, ".sst": syscall.ENOSPC, ".other": nil} {
+	for suffix, expected := range map[string]error{".log": syscall.ENOSPC, "log": syscall.EDQUOT, ".sst": syscall.ENOSPC, ".other": nil} {
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, suffix) {
-				return syscall.ENOSPC
+				return expected
 			}
 			return nil
 		}))

@@ -23,6 +23,8 @@ type FileSystem struct {
 	vfs.FS
 	logger       *slog.Logger
 	waitingCount atomic.Int32
+	// spaceErrors is set only by RunUntilFull.
+	spaceErrors chan<- error
 }
 
 // NewFileSystem wraps base.
@@ -49,19 +51,20 @@ func (f *FileSystem) RunUntilStopped(ctx context.Context, task func() error) err
 	}
 }
 
-func isSpaceError(err error) bool {
+// IsSpaceError reports whether err is a full disk or an exceeded quota.
+func IsSpaceError(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (f *FileSystem) retryWrite(write func() error) error {
-	err := write()
-	if !isSpaceError(err) {
+	err := f.abortIfFull(write())
+	if !IsSpaceError(err) {
 		return err
 	}
 	if f.waitingCount.Add(1) == 1 {
 		f.logger.Error("the disk is full; writes continue once it has space", "error", err)
 	}
-	for isSpaceError(err) {
+	for IsSpaceError(err) {
 		time.Sleep(retryDelay)
 		err = write()
 	}

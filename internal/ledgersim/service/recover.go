@@ -56,7 +56,11 @@ type Recovery struct {
 
 // Recover lets a stopped replica resume without the absent ones, until its next confirmation or the machine's next reboot.
 // The caller guarantees that those never return with their directories, unless a leader can confirm them.
-func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
+func Recover(directory string, options RecoverOptions) (Recovery, error) {
+	return recoverOnFileSystem(vfs.Default, directory, options)
+}
+
+func recoverOnFileSystem(fileSystem vfs.FS, directory string, options RecoverOptions) (_ Recovery, err error) {
 	r := &replica{config: Config{WatermarkDirectory: options.WatermarkDirectory}}
 	loaded, err := datadir.LoadManifest(directory, false)
 	if err != nil {
@@ -67,6 +71,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 		return Recovery{}, err
 	}
 	defer func() { err = errors.Join(err, r.directory.Close()) }()
+	r.directory.FileSystem = fileSystem
 	if err := r.directory.OpenChain(func(error) {}); err != nil { // The failed read returns the error.
 		return Recovery{}, err
 	}
@@ -105,7 +110,7 @@ func Recover(directory string, options RecoverOptions) (_ Recovery, err error) {
 }
 
 func (r *replica) useRaftLog(use func(*store.RaftLog) error) error {
-	log, err := store.OpenRaftLog(vfs.Default, r.directory.JoinPath(datadir.RaftDirectoryName))
+	log, err := store.OpenRaftLog(r.directory.FileSystem, r.directory.JoinPath(datadir.RaftDirectoryName))
 	if err != nil {
 		return err
 	}

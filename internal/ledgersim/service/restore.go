@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,20 +48,30 @@ type RestoreOptions struct {
 	LastHeight *uint64
 	// AbandonsLostBlocks gives up a source's final blocks if another source has those of a later epoch at their heights.
 	AbandonsLostBlocks bool
+	// FileSystem holds the restored databases; by default it is the operating system's.
+	FileSystem vfs.FS
 	// Logger, which is optional, receives the damage that other sources have made up for.
 	Logger *slog.Logger
 }
 
 // Restore is rebuildDirectory and Recover, without which a single replica of a ledger without signers could not resume.
 func Restore(ctx context.Context, directory string, options RestoreOptions) (ledger.BlockRef, error) {
-	head, err := diskspace.RunUntilFull(vfs.Default, func(fileSystem vfs.FS) (ledger.BlockRef, error) {
+	base := cmp.Or(options.FileSystem, vfs.Default)
+	head, err := diskspace.RunUntilFull(base, func(fileSystem vfs.FS) (ledger.BlockRef, error) {
 		return rebuildDirectory(ctx, fileSystem, directory, options)
 	})
-	if errors.Is(err, syscall.ENOSPC) {
-		return head, errors.Join(fmt.Errorf("restore to %s: %w", directory, err), os.RemoveAll(filepath.Join(directory, restoredChainName)))
-	}
+	partialNames := []string{restoredChainName}
 	if err == nil {
-		_, err = Recover(directory, RecoverOptions{WatermarkDirectory: options.WatermarkDirectory, Waivers: consensus.Waivers{Launch: true}})
+		partialNames = []string{datadir.ChainDirectoryName, datadir.RaftDirectoryName, datadir.ManifestFileName}
+		_, err = diskspace.RunUntilFull(base, func(fileSystem vfs.FS) (Recovery, error) {
+			return recoverOnFileSystem(fileSystem, directory, RecoverOptions{WatermarkDirectory: options.WatermarkDirectory, Waivers: consensus.Waivers{Launch: true}})
+		})
+	}
+	if diskspace.IsSpaceError(err) {
+		err = fmt.Errorf("restore to %s: %w", directory, err)
+		for _, name := range partialNames {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+		}
 	}
 	return head, err
 }

@@ -8,8 +8,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/archive/archivetest"
@@ -247,4 +251,20 @@ func TestRestoreTakesNoDamagedBackupForAShortOne(t *testing.T) {
 	require.NoError(t, require.Value(datadir.Open(options.BackupDirectory)).Close())
 	_, err := restoreLedger(t, options, store)
 	require.ErrorContains(t, err, "lost every block")
+}
+
+func TestRestoreThatExceedsAQuotaInItsLastStepLeavesNoLedger(t *testing.T) {
+	c, directory := newCopiedLedger(t), createKeyDirectory(t, ledgertest.NewProducerKey())
+	head := c.ProduceBlocks(6)
+	options := service.RestoreOptions{MirrorDirectory: c.createMirror(), WatermarkDirectory: t.TempDir()}
+	options.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && filepath.Base(filepath.Dir(operation.Path)) == datadir.RaftDirectoryName {
+			return syscall.EDQUOT
+		}
+		return nil
+	}))
+	_, err := service.Restore(t.Context(), directory, options)
+	require.Equal(t, true, errors.Is(err, syscall.EDQUOT))
+	options.FileSystem = nil
+	require.Equal(t, head, require.Value(service.Restore(t.Context(), copyDirectory(t, directory), options))) // The failed call keeps its lock.
 }
