@@ -190,6 +190,19 @@ func (d *Directory) LoadAttachment() ([]byte, error) {
 	return attachment, nil
 }
 
+// LoadMirroredAttachment is LoadAttachment for a mirror. isVerified is false if the manifest has no checksum, as up to release 699c950e.
+func (d *Directory) LoadMirroredAttachment() (attachment []byte, isVerified bool, _ error) {
+	loaded, manifestErr := LoadManifest(d.Path, true)
+	attachment, err := os.ReadFile(d.JoinPath(AttachmentFileName))
+	if err := errors.Join(manifestErr, err); err != nil {
+		return nil, false, err
+	}
+	if isVerified = loaded.AttachmentChecksum != ""; isVerified && loaded.AttachmentChecksum != computeContentChecksum(attachment) {
+		return nil, false, ErrDamagedAttachment
+	}
+	return attachment, isVerified, nil
+}
+
 // WriteManifest replaces the manifest by saved, with a new checksum.
 func (d *Directory) WriteManifest(saved Manifest) error {
 	saved.Checksum = saved.computeChecksum()

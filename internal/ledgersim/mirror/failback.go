@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/ledger"
 )
 
 const (
@@ -35,9 +36,19 @@ func (f *upstreamFailback) checkUpstream(ctx context.Context, now time.Time) {
 	case !f.hasSwitched:
 		f.hasSwitched = true
 		f.delay.RecordFailure(now)
-	case f.delay.IsDue(now) && upstream.ReturnToFirstURL(ctx, f.mirror.feed.GetTip().GetHead().Height):
+	case f.delay.IsDue(now) && f.returnToFirstUpstream(ctx):
 		f.hasSwitched = false
 		f.delay.RecordReturn()
 		f.mirror.config.Logger.Info("returned to the first upstream ledger")
 	}
+}
+
+// returnToFirstUpstream requires a head that this ledger's producer has signed, because the URL may now belong to another ledger.
+func (f *upstreamFailback) returnToFirstUpstream(ctx context.Context) (hasReturned bool) {
+	m := f.mirror
+	height := m.feed.GetTip().GetHead().Height
+	return m.upstream.ActivateURL(ctx, 0, height, func(info ledger.Info) bool {
+		header, err := ledger.VerifyHeader(info.SignedHead, m.genesis.ChainID, m.producer)
+		return err == nil && header.Height >= height
+	})
 }

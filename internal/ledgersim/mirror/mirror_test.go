@@ -122,6 +122,10 @@ func TestMirrorReturnsToItsFirstUpstreamOnceThatIsCurrent(t *testing.T) {
 	// Without Run it stays at block 0, and forwards /v1/info to f.
 	laggingMirror := require.Value(mirror.Open(t.Context(), t.TempDir(), mirror.Config{UpstreamURLs: []string{f.URL}}))
 	t.Cleanup(func() { require.NoError(t, laggingMirror.Close()) })
+	genesis, _ := ledgertest.NewGenesis(1)
+	genesis.ChainID += "-other"
+	other := &servicetest.Fixture{Server: ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), T: t}
+	other.ProduceBlocks(5)
 	checkUpstream, failureTime := running.Mirror.NewFailbackCheck(), time.Now()
 	for _, step := range []struct {
 		handler     *http.Handler
@@ -132,6 +136,7 @@ func TestMirrorReturnsToItsFirstUpstreamOnceThatIsCurrent(t *testing.T) {
 		{nil, 2 * wait.FailbackDelayInitial, f.URL},
 		{new(lagging.Handler()), 2 * wait.FailbackDelayInitial, f.URL},
 		{new(laggingMirror.Handler()), 2 * wait.FailbackDelayInitial, f.URL},
+		{new(other.Handler()), 2 * wait.FailbackDelayInitial, f.URL},
 		{new(f.Handler()), wait.FailbackDelayInitial, f.URL},
 		{new(f.Handler()), 2 * wait.FailbackDelayInitial, first.URL},
 	} {

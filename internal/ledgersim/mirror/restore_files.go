@@ -35,7 +35,8 @@ func (m *Mirror) maintainRestoreFiles(ctx context.Context) {
 
 // copyRestoreFiles saves the genesis state last, so that its presence implies the attachment's.
 func (m *Mirror) copyRestoreFiles(ctx context.Context, upstream *ledgerhttp.Client) error {
-	if _, err := m.directory.LoadGenesisState(m.genesis); err == nil {
+	_, isAttachmentVerified, _ := m.directory.LoadMirroredAttachment() // After an error, the attachment is copied again.
+	if _, err := m.directory.LoadGenesisState(m.genesis); err == nil && (isAttachmentVerified || !m.genesis.HasAttachment) {
 		return nil
 	}
 	encoded, err := upstream.GetGenesisState(ctx)
@@ -51,6 +52,9 @@ func (m *Mirror) copyRestoreFiles(ctx context.Context, upstream *ledgerhttp.Clie
 			return err
 		}
 		if err := m.directory.SaveFile(datadir.AttachmentFileName, attachment); err != nil {
+			return err
+		}
+		if err := m.directory.SaveManifest(m.genesis, true); err != nil { // It records the attachment's checksum.
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -62,8 +63,11 @@ func TestExpectedFailureSuccessorOnAnUnlistedAddressGetsTheCustodyRole(t *testin
 	require.ExpectedFailure(t, "OPS-300", require.Value(f.Client.GetDetails(t.Context())).Custody == keys[0].Address())
 }
 
-func TestExpectedFailureRestoreRefusesAMirrorsDamagedAttachment(t *testing.T) {
+func TestExpectedFailureRestoreRefusesTheDamagedAttachmentOfAnEarlierReleasesMirror(t *testing.T) {
 	lost, directory := createLostLedger(t), createKeyDirectory(t, ledgertest.NewProducerKey())
+	manifest, mirror := require.Value(datadir.LoadManifest(lost.mirrorDirectory, true)), require.Value(datadir.Lock(lost.mirrorDirectory))
+	manifest.AttachmentChecksum = ""
+	require.NoError(t, errors.Join(mirror.WriteManifest(manifest), mirror.Close()))
 	damageFiles(t, filepath.Join(lost.mirrorDirectory, datadir.AttachmentFileName), flipLastBit)
 	_, err := service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: t.TempDir()})
 	require.ExpectedFailure(t, "LEDGER-402", err == nil && string(require.Value(os.ReadFile(filepath.Join(directory, datadir.AttachmentFileName)))) != "attached")

@@ -268,3 +268,16 @@ func TestRestoreThatExceedsAQuotaInItsLastStepLeavesNoLedger(t *testing.T) {
 	options.FileSystem = nil
 	require.Equal(t, head, require.Value(service.Restore(t.Context(), copyDirectory(t, directory), options))) // The failed call keeps its lock.
 }
+
+func TestRestoreRefusesAMirrorsDamagedAttachmentUntilTheMirrorHasCopiedItAgain(t *testing.T) {
+	c := newCopiedLedger(t)
+	head, options := c.ProduceBlocks(3), service.RestoreOptions{MirrorDirectory: c.createMirror()}
+	path := filepath.Join(options.MirrorDirectory, datadir.AttachmentFileName)
+	damageFiles(t, path, flipLastBit)
+	_, err := restoreLedger(t, options)
+	require.Equal(t, true, errors.Is(err, datadir.ErrDamagedAttachment))
+	running := c.StartMirror(options.MirrorDirectory, c.URL)
+	waittest.WaitUntil(t, "the mirror has the attachment", func() bool { return string(require.Value(os.ReadFile(path))) == "attached" })
+	running.Stop()
+	require.Equal(t, head, require.Value(restoreLedger(t, options)))
+}

@@ -210,8 +210,11 @@ func (s *restoreSource) loadConstantFiles(ctx context.Context, files *InitOption
 			}
 			return encoded, err
 		})
-		if mirror.details.HasAttachment { // It comes last, because it has no checksum.
-			attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) { return os.ReadFile(mirror.JoinPath(datadir.AttachmentFileName)) })
+		if mirror.details.HasAttachment { // It comes last, because it may have no checksum.
+			attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) {
+				attachment, _, err := mirror.LoadMirroredAttachment()
+				return attachment, err
+			})
 		}
 	}
 	if directories := s.listDirectories(); len(directories) > 0 && !slices.ContainsFunc(directories, (*sourceDirectory).hasAttachment) {
