@@ -8,9 +8,10 @@
 
 **Fix:** That statement is a waiver of its own. `--without-nodes` implies it, and `ledger restore` grants it alone, so a restored chain that has signers still needs their reports.
 
-**Cost:** Before a launch, a ledger with a priority account needs `ledger recover --without-nodes`, as the manual already said. That includes `--reset-replicas`.
+**Cost:** Before a launch, a ledger with a priority account needs `ledger recover --without-nodes`, as the manual already said. That includes `--reset-replicas`, and a majority without the other replicas.
+The script that first showed [REPLICA-13](REPLICA-13-recover-without-raft-directory.md) recovers such a ledger without the flag, so it now waits. A copy that adds the flag, with the same verdict, passes.
 
-**Tests:** `TestLedgerBeforeItsLaunchResumesAfterARecovery`, which used to require the bug, and `replica34_recovery_before_launch.py`.
+**Tests:** `TestLedgerBeforeItsLaunchResumesAfterARecovery`, which used to require the bug, `TestRestoredLedgerThatWasNeverLaunchedResumesWithEmptyReplicas` and `replica34_recovery_before_launch.py`.
 
 ## Why `ledger restore` has no fix
 
