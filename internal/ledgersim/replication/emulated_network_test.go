@@ -50,8 +50,9 @@ type emulatedReplica struct {
 	// Datagrams reach it during the stall if hasClearLink.
 	hasClearLink atomic.Bool
 	// isCutFrom stalls single paths forever.
-	isCutFrom [replicaCountMax]atomic.Bool
-	sentBytes atomic.Int64
+	isCutFrom   [replicaCountMax]atomic.Bool
+	sentBytes   atomic.Int64
+	differences prefixDifferences
 	// isDiskHung blocks each write of its log.
 	isDiskHung atomic.Bool
 }
@@ -88,8 +89,10 @@ func startEmulatedNetworkWithDelay(t *testing.T, replicaCount int, delay time.Du
 		}
 		scheduler := egress.NewScheduler(true)
 		scheduler.StartPacing(emulatedBytesPerSecond)
+		peers := require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1})))
+		peers.Differences = &r.differences
 		r.group = require.Value(Open(Config{
-			Directory: t.TempDir(), Peers: require.Value(NewPeers(membership, ledger.NewPrivateKey(ledger.Seed{1}))),
+			Directory: t.TempDir(), Peers: peers,
 			StateMachine: &positionStateMachine{positions, index}, Watermarks: hangingWatermarks{require.Value(NewWatermarkFile(t.TempDir(), "replica", ".")), r},
 			Egress: scheduler, SaturationBytesPerSecond: emulatedBytesPerSecond / 2, Logger: slog.New(slog.DiscardHandler),
 		}))

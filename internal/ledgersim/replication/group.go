@@ -112,6 +112,7 @@ func Open(config Config) (*Group, error) {
 		}
 	}
 	g.receiver = newReceiver(g.links, g.inbox)
+	g.receiver.differences = g.Peers.Differences
 	g.receiver.keepalives = g.keepalives
 	err = g.openStorage()
 	if err == nil && !g.isSingle() {

@@ -120,7 +120,7 @@ func (l *link) maintainConnections(ctx context.Context, logger *slog.Logger) {
 
 // runConnections uses both connections until either fails.
 func (l *link) runConnections(ctx context.Context) error {
-	appends, err := l.dialConnection(ctx, framedProtocol)
+	appends, err := l.dialConnection(ctx, differenceProtocol, framedProtocol)
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (l *link) runConnections(ctx context.Context) error {
 	tasks.Go(func() error { return writeQueued(ctx, appends, l.forwardedChunks, l.writeForwardedChunk) })
 	tasks.Go(func() error { return l.probeConnection(ctx, appends) })
 	tasks.Go(func() error { return l.writePadding(ctx, appends) })
-	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, l.skipRepetitions(l.writeAppend)) })
+	tasks.Go(func() error { return writeQueued(ctx, appends, l.appends, l.skipRepetitions(l.newAppendWriter())) })
 	tasks.Go(func() error { return writeQueued(ctx, controls, l.controls, l.writeMessage) })
 	l.sendPings(ctx, controls, tasks)
 	return cmp.Or(tasks.Wait(), net.ErrClosed)

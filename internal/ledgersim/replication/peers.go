@@ -47,11 +47,13 @@ const (
 // that they hold the producer key.
 type Peers struct {
 	Membership
-	identities atomic.Pointer[[]*identity]
-	transport  *http.Transport
-	dialer     *tcpsocket.Dialer
-	payloads   payloadCache
-	adopted    consensus.Members
+	// Differences is set before Open, or stays nil.
+	Differences DifferenceCodec
+	identities  atomic.Pointer[[]*identity]
+	transport   *http.Transport
+	dialer      *tcpsocket.Dialer
+	payloads    payloadCache
+	adopted     consensus.Members
 	// storage is set by Open.
 	storage *consensus.Storage
 	// isFast is Config.IsFast from Open on.

@@ -21,12 +21,15 @@ type receiver struct {
 	// links is Group.links.
 	links             []*link
 	inbox, keepalives chan<- *raftpb.Message
+	differences       DifferenceCodec
 
 	mutex    sync.Mutex
 	payloads *simplelru.LRU[payloadID, *payloadAssembly]
 	// queues holds, for each connection, an append whose entries are incomplete and the messages behind it. Raft would
 	// answer a reordered append by asking for the entries again.
 	queues map[*websocket.Conn][]*queuedMessage
+	// carried holds the entries that each connection has delivered last.
+	carried map[*websocket.Conn]carriedEntries
 }
 
 type payloadAssembly struct {
@@ -42,11 +45,14 @@ type queuedMessage struct {
 
 func newReceiver(links []*link, inbox chan<- *raftpb.Message) *receiver {
 	payloads, _ := simplelru.NewLRU[payloadID, *payloadAssembly](assembledPayloadsMax, nil) // It fails only for a size below 1.
-	return &receiver{links: links, inbox: inbox, payloads: payloads, queues: map[*websocket.Conn][]*queuedMessage{}}
+	return &receiver{
+		links: links, inbox: inbox, payloads: payloads,
+		queues: map[*websocket.Conn][]*queuedMessage{}, carried: map[*websocket.Conn]carriedEntries{},
+	}
 }
 
 func (g *Group) receiveMessages(writer http.ResponseWriter, request *http.Request) {
-	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{framedProtocol, keepaliveProtocol}})
+	connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{differenceProtocol, framedProtocol, keepaliveProtocol}})
 	if err != nil {
 		return // Accept has answered.
 	}
@@ -64,10 +70,11 @@ func (r *receiver) removeQueue(connection *websocket.Conn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.queues, connection)
+	delete(r.carried, connection)
 }
 
 func (r *receiver) handleEncoded(connection *websocket.Conn, encoded []byte) error {
-	if connection.Subprotocol() == framedProtocol {
+	if protocol := connection.Subprotocol(); protocol == differenceProtocol || protocol == framedProtocol {
 		received, err := decodeFrame(encoded)
 		if err != nil {
 			return err
@@ -165,13 +172,19 @@ func (r *receiver) deliverMessages() error {
 			}
 			queue = slices.Delete(queue, 0, 1)
 			r.queues[connection] = queue
+			carried := r.carried[connection]
 			if found {
 				payload, err := decompressMessage(slices.Concat(assembly.chunks...))
 				if err != nil {
 					return err
 				}
+				if carried.rebuildEntries(r.differences, payload) != nil {
+					continue
+				}
 				first.Entries = payload.Entries
 			}
+			carried.recordEntries(first.Entries)
+			r.carried[connection] = carried
 			offerValue(r.inbox, first.Message)
 		}
 	}

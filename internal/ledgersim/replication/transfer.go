@@ -43,6 +43,8 @@ type payloadCache struct {
 	// A leader's term and a range of indexes determine the entries.
 	key      [3]uint64
 	compress func() (compressedEntries, error)
+	// compressDifference is nil until a link has the bases of those entries. Its result has no payload if they have no difference.
+	compressDifference func() (compressedEntries, error)
 }
 
 type compressedEntries struct {
@@ -50,27 +52,55 @@ type compressedEntries struct {
 	payload   []byte
 }
 
-func (c *payloadCache) compressEntries(message *raftpb.Message) (compressedEntries, error) {
-	c.mutex.Lock()
-	if key, entries := [...]uint64{message.GetTerm(), message.GetIndex(), uint64(len(message.Entries))}, message.Entries; key != c.key {
-		c.key, c.compress = key, sync.OnceValues(func() (compressedEntries, error) {
-			encoded, err := proto.Marshal(&raftpb.Message{Entries: entries})
-			payload := compression.Compress(encoded)
-			return compressedEntries{sha256.Sum256(payload), payload}, err
-		})
+func compressPayload(message *raftpb.Message) (compressedEntries, error) {
+	if message == nil {
+		return compressedEntries{}, nil
 	}
-	compress := c.compress
+	encoded, err := proto.Marshal(message)
+	payload := compression.Compress(encoded)
+	return compressedEntries{sha256.Sum256(payload), payload}, err
+}
+
+// compressEntries returns the entries of message, as their difference from bases if they have one. bases is nil, or the result of listBases.
+func (c *payloadCache) compressEntries(message *raftpb.Message, codec DifferenceCodec, bases [][]byte) (compressedEntries, error) {
+	entries := message.Entries
+	c.mutex.Lock()
+	if key := [...]uint64{message.GetTerm(), message.GetIndex(), uint64(len(entries))}; key != c.key {
+		c.key, c.compressDifference = key, nil
+		c.compress = sync.OnceValues(func() (compressedEntries, error) { return compressPayload(&raftpb.Message{Entries: entries}) })
+	}
+	if bases != nil && c.compressDifference == nil {
+		c.compressDifference = sync.OnceValues(func() (compressedEntries, error) { return compressPayload(encodeDifference(codec, entries[0], bases)) })
+	}
+	compress, compressDifference := c.compress, c.compressDifference
 	c.mutex.Unlock()
+	if bases != nil {
+		if difference, err := compressDifference(); err != nil || difference.payload != nil {
+			return difference, err
+		}
+	}
 	return compress()
 }
 
+// newAppendWriter returns writeAppend for one connection.
+func (l *link) newAppendWriter() writeFunc[*raftpb.Message] {
+	var carried carriedEntries
+	return func(ctx context.Context, connection *websocket.Conn, message *raftpb.Message) error {
+		bases := carried.listBases(message.Entries)
+		if connection.Subprotocol() == differenceProtocol && l.peers.Differences != nil {
+			carried.recordEntries(message.Entries)
+		}
+		return l.writeAppend(ctx, connection, message, bases)
+	}
+}
+
 // writeAppend passes large entries to writeTransfers, so that a later append, which announces the commit, need not wait for them.
-func (l *link) writeAppend(ctx context.Context, connection *websocket.Conn, message *raftpb.Message) error {
+func (l *link) writeAppend(ctx context.Context, connection *websocket.Conn, message *raftpb.Message, bases [][]byte) error {
 	start := frame{kind: kindMessage}
 	started := &transfer{term: message.GetTerm(), lastIndex: message.GetIndex() + uint64(len(message.Entries))}
 	var payloadErr, messageErr error
 	if proto.Size(message) >= transferBytesMin {
-		started.compressedEntries, payloadErr = l.peers.payloads.compressEntries(message)
+		started.compressedEntries, payloadErr = l.peers.payloads.compressEntries(message, l.peers.Differences, bases)
 		started.isCommitted = message.GetCommit() >= started.lastIndex
 		start.kind, start.payloadID, message.Entries = kindTransferStart, started.payloadID, nil
 	}

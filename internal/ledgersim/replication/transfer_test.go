@@ -68,7 +68,7 @@ func newAppendFrame(kind frameKind, id payloadID, index uint64) frame {
 func TestReceiverKeepsTheOrderOfAppendsAndDropsAnAbandonedOne(t *testing.T) {
 	inbox, leader, follower := make(chan *raftpb.Message, queuedMessagesMax), new(websocket.Conn), new(websocket.Conn)
 	r, id := newReceiver(nil, inbox), payloadID{1}
-	payload := require.Value(new(payloadCache).compressEntries(&raftpb.Message{Entries: []*raftpb.Entry{{Data: []byte("block")}}})).payload
+	payload := require.Value(new(payloadCache).compressEntries(&raftpb.Message{Entries: []*raftpb.Entry{{Data: []byte("block")}}}, nil, nil)).payload
 	lastChunk := frame{kind: kindChunk, payloadID: id, chunkIndex: 1, chunkCount: 2, data: payload[4:]}
 	for _, step := range []struct {
 		connection *websocket.Conn

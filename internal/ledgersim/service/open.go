@@ -144,6 +144,7 @@ func (r *replica) openGroup() error {
 	}
 	watermark.RemoveOrphans()
 	objectionWindow, headAgeMax := r.selectObjectionTimes()
+	r.peers.Differences = forkDifferences{}
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.JoinPath(datadir.RaftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
 		Watermarks: watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax,
