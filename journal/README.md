@@ -112,6 +112,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [public-load.md](public-load.md): keeping the load on signers away from the ledger's leader
 - [split-forks.md](split-forks.md): forks with two visible tips
 - [fork-differences.md](fork-differences.md): forks on a replica's link
+- [fork-latency.md](fork-latency.md): one fork from the leader to the traders, and why the orphans' results cannot be reused
+- [page-faults.md](page-faults.md): the first touch of a growing heap in a virtual machine
 - [ledger-epochs.md](ledger-epochs.md): resuming on the signers' reports
 - [ledger-membership.md](ledger-membership.md): changing the replicas beside restored disks
 - [producer-handover.md](producer-handover.md): headers that carry the handovers of their key
