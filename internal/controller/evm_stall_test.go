@@ -12,17 +12,21 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// A derived header has no branch number, so only their timing shows a node that missed the orphans that blocks are a reorg's.
 // Every node must give one answer for a block, whenever it has arrived and whatever orphans have preceded it.
-func TestReorgIsNoStallButTwoMissedBlocksAre(t *testing.T) {
-	const paying, stalled = api.SettlementPaying, api.SettlementStalled
-	for hasPost, expected := range map[bool][]api.SettlementState{false: {paying, paying, paying, stalled}, true: {paying, stalled, stalled, stalled}} {
+func TestTwoMissedBlocksAreAStallOnEveryNode(t *testing.T) {
+	expected := []api.SettlementState{api.SettlementPaying, api.SettlementStalled, api.SettlementStalled, api.SettlementStalled}
+	for _, hasPost := range []bool{false, true} {
 		for _, appliesOrphans := range []bool{false, true} {
 			for _, intervalMs := range []uint64{0, ledger.DefaultIntervalMs} {
 				require.Equal(t, expected, listStatesAfterReorg(hasPost, appliesOrphans, intervalMs))
 			}
 		}
 	}
+}
+
+// The blocks of a reorg appear at once, so no signer could have added the batch to them.
+func TestExpectedFailureReorgIsNoStall(t *testing.T) {
+	require.ExpectedFailure(t, "EVM-20", listStatesAfterReorg(false, true, 0)[1] == api.SettlementStalled)
 }
 
 // listStatesAfterReorg returns the state after each of four blocks that miss a batch. The first replaces an orphan.

@@ -65,22 +65,11 @@ func (c *Controller) getReportedExcusedHeight() uint64 {
 }
 
 // isBatchOverdue reports whether blocks have missed the oldest batch for stallMs. On an EVM chain whose finality lags, the
-// contract accepts a batch several heights before a derived block shows that. The blocks of a reorg appear at once, so
-// there they count only beside a post, which shows that a signer has had time to react.
+// contract accepts a batch several heights before a derived block shows that.
 func (c *Controller) isBatchOverdue() bool {
-	batches, missedBlocksMin := c.listSignableBatches(), c.countBlocks(stallMs)
-	if c.config.Genesis.ChainID.IsEVM() && !c.hasAnyPost() {
-		missedBlocksMin += ledger.FinalityDepth
-	}
-	return c.chain.Head().Height >= c.getReportedExcusedHeight()+missedBlocksMin &&
+	batches := c.listSignableBatches()
+	return c.chain.Head().Height >= c.getReportedExcusedHeight()+c.countBlocks(stallMs) &&
 		(len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
-}
-
-func (c *Controller) hasAnyPost() bool {
-	for range c.getRegistry().ValidPosts {
-		return true
-	}
-	return false
 }
 
 // GetHaltedSettlement is GetSettlement for a node that has halted, also in an earlier run.

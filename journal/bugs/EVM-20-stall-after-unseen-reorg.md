@@ -10,6 +10,6 @@
 
 **Cost:** A node that has just caught up can report a new stall one block late.
 
-**Test:** `TestReorgIsNoStallButTwoMissedBlocksAre`, which replaces the test that expected the bug.
+**Test:** One that replaced the test that expected the bug.
 
-**Later:** The fix of [RECORD-302](RECORD-302-nodes-disagree-about-a-stall.md) replaced the arrival time by the signers' posts.
+**Later:** The fix of [RECORD-302](RECORD-302-nodes-disagree-about-a-stall.md) undid this one, because nodes disagreed. The bug is open, with `TestExpectedFailureReorgIsNoStall`.

@@ -8,10 +8,21 @@
 
 A node that had seen a reorg also counted from another block than one that had not.
 
-**Fix:** On an EVM chain, the count depends only on the current chain. Two missed blocks are a stall once a block holds a signer's post, which a reorg's blocks lack because they appear at once. Without any post it takes four.
+**Fix:** On an EVM chain, the count depends only on the current chain, and two missed blocks are a stall.
 
-**Cost:** If no signer can post, a stall is reported 2 blocks later than O12 says. No function of the chain does better: those two blocks equal those of a reorg that dropped the batch.
+**Cost:** [EVM-20](EVM-20-stall-after-unseen-reorg.md) is open again, and now on every node. Two heights of a reorg that dropped a batch equal two heights in which no signer works, so only two of three properties can hold:
+
+| Rule | A stall shows after 2 blocks (O12) | Nodes agree | A reorg is no stall |
+|---|---|---|---|
+| 699c950e: excuse a reorg that the node has seen | Yes | No | On some nodes |
+| Excuse blocks that arrive at once | Mostly | No | Yes |
+| Wait for 4 blocks unless one holds a post | No | Yes | Yes |
+| Count every missed block (chosen) | Yes | Yes | No |
+
+A refused deposit is safe to repeat, while one that is sent into an unreported stall may not come back.
+
+**A failed attempt:** The first fix was the third rule. It weakened O12 in the worst case, in which no signer can post.
 
 **What remains:** The exemption for a batch that the contract has accepted still comes from each node's own endpoint.
 
-**Test:** `TestReorgIsNoStallButTwoMissedBlocksAre` now requires equal answers for every arrival time, with and without the orphan. It replaces the expected failure.
+**Test:** `TestTwoMissedBlocksAreAStallOnEveryNode` requires equal answers for every arrival time, with and without the orphan and a post.
