@@ -9,7 +9,9 @@
 **Fix:** A deployment of version 2 stores each sender's remainder for each coin, in the tables that a reorg reverts, and adds it to that sender's next deposit with a remainder.
 A deposit of whole units never changes, so the clients still derive its transaction from the log. A second transaction for the completed unit was rejected: it would share the log's sequence number, which receipts take as unique.
 
-**Cost:** One stored entry for each sender that has a remainder. An audit can start at any height and so lacks the stored remainders. It accepts a sender's deposits of one height rounded either way, and so misses an error below one base unit for each sender and height.
+**Cost:** One stored entry for each sender that has a remainder. The audit adds them up too, and keeps them in its saved state.
+
+**A failed attempt:** The audit first accepted a sender's deposits of one height rounded either way. It would have passed a deriver that drops every remainder, or credits a base unit for each wei. Every audit starts at the genesis or at its own saved state, so it can be exact.
 
 **What remains:** Less than one base unit for each sender. A deployment of version 1 is unchanged, because its derived blocks are stored data. A mint's log names no owner. Crediting transfers that precede the contract was not attempted.
 

@@ -47,6 +47,8 @@ type books struct {
 	Stops         stopBook
 	Prices        bondPrices
 	Pause         matchingPause
+	// Remainders holds the token's units below one base unit that each sender has deposited, by a key without a height.
+	Remainders map[tokenTransfer]uint64
 	// OutcomeChains holds the outcome chain's value after the head's parent and after the head.
 	OutcomeChains [ledger.FinalityDepth]ledger.Hash
 	// Parameters holds the parameters of the latest audited block.
@@ -70,6 +72,7 @@ func newEmptyBooks() books {
 		Agreement:     newAgreementLog(),
 		TradeKeys:     tradeKeyBook{},
 		FeeAllowances: map[tradeKey]uint64{},
+		Remainders:    map[tokenTransfer]uint64{},
 		Expiries:      newExpiryBook(),
 		Stops:         newStopBook(),
 		Governance:    newBallotBook(),

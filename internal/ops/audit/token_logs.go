@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +100,8 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 	}
 	// A lagging backend can shorten the reply for a range, but not that for a single block.
 	differingHeights := map[uint64]bool{}
-	for _, transfer := range c.listDifferences(logged) {
+	expected, _ := c.carryRemainders(logged)
+	for _, transfer := range c.listDifferences(expected) {
 		differingHeights[transfer.Height] = true
 	}
 	maps.DeleteFunc(logged, func(transfer tokenTransfer, _ loggedSum) bool { return differingHeights[transfer.Height] })
@@ -111,7 +113,6 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 		}
 	}
 	c.reportDifferences(logged)
-	clear(c.tokenTransfers)
 	c.checkedHeight = head.Height
 	return nil
 }
@@ -120,16 +121,33 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 type loggedSum struct {
 	amount   uint64
 	logCount int
-	// remainder is the token's units beyond amount, if the deriver carries them.
-	remainder uint64
-}
-
-// matchesAmount allows one more base unit beside a remainder, which the sender's remainder of an earlier height can complete.
-func (s loggedSum) matchesAmount(amount uint64) bool {
-	return amount == s.amount || (s.remainder > 0 && amount == s.amount+1)
+	// remainder is the token's units beyond amount, if the deriver carries them. It is below scale.
+	remainder, scale uint64
 }
 
 type loggedTransfers map[tokenTransfer]loggedSum
+
+// carryRemainders returns logged with the base units that earlier remainders complete, and the new values of c.Remainders.
+func (c *tokenLogCheck) carryRemainders(logged loggedTransfers) (expected loggedTransfers, remainders map[tokenTransfer]uint64) {
+	expected, remainders = maps.Clone(logged), map[tokenTransfer]uint64{}
+	for _, transfer := range slices.SortedFunc(maps.Keys(logged), func(a, b tokenTransfer) int { return cmp.Compare(a.Height, b.Height) }) {
+		sum, sender := logged[transfer], tokenTransfer{Coin: transfer.Coin, Wallet: transfer.Wallet}
+		if sum.remainder == 0 {
+			continue
+		}
+		remainder, found := remainders[sender]
+		if !found {
+			remainder = c.Remainders[sender]
+		}
+		if missingUnits := sum.scale - remainder; sum.remainder >= missingUnits {
+			sum.amount, remainder = sum.amount+1, sum.remainder-missingUnits
+		} else {
+			remainder += sum.remainder
+		}
+		expected[transfer], remainders[sender] = sum, remainder
+	}
+	return expected, remainders
+}
 
 func (c *tokenLogCheck) readLogs(ctx context.Context, logged loggedTransfers, firstNumber, lastNumber uint64) error {
 	custody := evmrpc.ConvertAddressToTopic(c.genesis.Custody.Address)
@@ -163,18 +181,24 @@ func (c *tokenLogCheck) addLog(logged loggedTransfers, coin ledger.EVMCoin, entr
 		remainder.SetUint64(0)
 	}
 	if sender != recipient && !sender.IsZero() && (amount.Sign() > 0 || remainder.Sign() > 0) {
-		logged[transfer] = loggedSum{sum.amount + amount.Uint64(), sum.logCount + 1, remainder.Uint64()}
+		logged[transfer] = loggedSum{sum.amount + amount.Uint64(), sum.logCount + 1, remainder.Uint64(), coin.Scale}
 	}
 }
 
 func (c *tokenLogCheck) listDifferences(logged loggedTransfers) []tokenTransfer {
 	transfers := slices.AppendSeq(slices.Collect(maps.Keys(logged)), maps.Keys(c.tokenTransfers))
-	transfers = slices.DeleteFunc(transfers, func(transfer tokenTransfer) bool { return logged[transfer].matchesAmount(c.tokenTransfers[transfer]) })
+	transfers = slices.DeleteFunc(transfers, func(transfer tokenTransfer) bool { return c.tokenTransfers[transfer] == logged[transfer].amount })
 	slices.SortFunc(transfers, func(a, b tokenTransfer) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
 	return slices.Compact(transfers)
 }
 
+// reportDifferences consumes c.tokenTransfers and the remainders of logged.
 func (c *tokenLogCheck) reportDifferences(logged loggedTransfers) {
+	defer clear(c.tokenTransfers)
+	logged, remainders := c.carryRemainders(logged)
+	for sender, remainder := range remainders {
+		setOrDelete(c.Remainders, sender, remainder)
+	}
 	for _, sum := range logged {
 		c.Evidence.P4.TokenLogCount += sum.logCount
 	}

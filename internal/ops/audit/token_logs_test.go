@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"math/big"
 	"testing"
 
@@ -10,25 +11,37 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestDepositsMatchTheLogsWithinOneCarriedBaseUnit(t *testing.T) {
-	for _, test := range []struct {
-		rulesVersion    uint64
-		units           []int64
-		expectedAmounts []uint64
-	}{{5, []int64{15, 15}, []uint64{2}}, {6, []int64{15, 15}, []uint64{3}}, {6, []int64{15, 16}, []uint64{3, 4}}, {6, []int64{1}, []uint64{0, 1}}} {
-		genesis := &protocol.Genesis{EVM: &ledger.EVMParameters{BlocksPerHeight: 1}, Parameters: protocol.Parameters{protocol.RulesVersion: test.rulesVersion}}
-		genesis.Custody.Address = ledger.Address{1}
-		check, logged, sender := tokenLogCheck{Auditor: &Auditor{genesis: genesis}}, loggedTransfers{}, ledger.Address{2}
+func TestDepositsMatchTheLogsExactlyWithCarriedRemainders(t *testing.T) {
+	// A base unit is 10 units of the token. The audit is saved and resumed before the last height.
+	unitsByHeight, sender := [][]int64{{15, 16}, {8}, {1}, {7}, {13}}, ledger.Address{2}
+	hasViolation := func(rulesVersion uint64, amounts []uint64) bool {
+		f := newFixture(t)
+		genesis := *f.genesis
+		genesis.EVM, genesis.Parameters[protocol.RulesVersion] = &ledger.EVMParameters{BlocksPerHeight: 1}, rulesVersion
 		topics := []evmrpc.Hash{transferTopic, evmrpc.ConvertAddressToTopic(sender), evmrpc.ConvertAddressToTopic(genesis.Custody.Address)}
-		for _, units := range test.units {
-			check.addLog(logged, ledger.EVMCoin{Scale: 10}, evmrpc.Log{Topics: topics, Data: big.NewInt(units).Bytes()})
-		}
-		var amounts []uint64
-		for amount := range uint64(6) {
-			if logged[tokenTransfer{Wallet: sender, IsDeposit: true}].matchesAmount(amount) {
-				amounts = append(amounts, amount)
+		auditor := f.Auditor
+		for _, heights := range [][]uint64{{0, 1, 2, 3}, {4}} {
+			auditor = require.Value(decodeState(f.genesis, bytes.NewReader(encodeAuditor(auditor))))
+			auditor.genesis = &genesis
+			check, logged := newTokenLogCheck(auditor, nil), loggedTransfers{}
+			for _, height := range heights {
+				for _, units := range unitsByHeight[height] {
+					check.addLog(logged, ledger.EVMCoin{Scale: 10}, evmrpc.Log{BlockNumber: evmrpc.Quantity(height), Topics: topics, Data: big.NewInt(units).Bytes()})
+				}
+				check.tokenTransfers[tokenTransfer{Height: height, Wallet: sender, IsDeposit: true}] = amounts[height]
 			}
+			check.reportDifferences(logged)
 		}
-		require.Equal(t, test.expectedAmounts, amounts)
+		return len(auditor.BuildReport(Conditions{}).Violations) > 0
+	}
+	for rulesVersion, amounts := range map[uint64][]uint64{5: {2, 0, 0, 0, 1}, 6: {3, 0, 1, 0, 2}} {
+		require.Equal(t, false, hasViolation(rulesVersion, amounts))
+		for height, amount := range amounts {
+			for _, wrongAmount := range []uint64{amount - 1, amount + 1} {
+				amounts[height] = wrongAmount
+				require.Equal(t, true, hasViolation(rulesVersion, amounts))
+			}
+			amounts[height] = amount
+		}
 	}
 }
