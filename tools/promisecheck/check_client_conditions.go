@@ -39,6 +39,8 @@ func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransac
 			index, id, conditions.PlacementDeadline, c.getStartUnixMs()+sent.StartMs, c.getStartUnixMs()+sent.EndMs)
 		r.require(!conditions.NeedsSwitch || c.hasRequestedSwitch(sent),
 			"operation %d of transaction %s needs a switch that its sender had not requested", index, id)
+		r.require(!conditions.NamesWallet || (c.EVM != nil && protocol.GetPayee(operation) != final.Sender),
+			"operation %d of transaction %s names a wallet, but pays no other account on an EVM chain", index, id)
 		operations[index].Data = protocol.EncodeOperation(operation)
 	}
 	return operations

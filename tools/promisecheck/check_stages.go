@@ -63,8 +63,8 @@ func (c *checker) findSettlementHeight(id ledger.Hash) uint64 {
 	return height
 }
 
-// canLoseMempool reports whether a fork or the loss of a replica came between the block of report and the first
-// block after its probe.
+// canLoseMempool reports whether a fork, the loss of a replica or the sender's key rotation came between the block of report and
+// the first block after its probe.
 func (c *checker) canLoseMempool(report *stageReport) bool {
 	nextHeight := report.Height + 1
 	for _, block := range c.publications {
@@ -72,7 +72,19 @@ func (c *checker) canLoseMempool(report *stageReport) bool {
 			nextHeight = max(nextHeight, block.Height+1)
 		}
 	}
-	return slices.ContainsFunc(c.publications, func(block *publication) bool {
+	return c.hasLaterRotation(report, nextHeight) || slices.ContainsFunc(c.publications, func(block *publication) bool {
 		return report.Height <= block.Height && block.Height <= nextHeight && (block.IsDisconnect || c.isForked(block.Height))
 	})
+}
+
+// hasLaterRotation reports whether the sender replaced its key above the block of report, and at most at lastHeight. The ledger then
+// drops the transaction, although report was true.
+func (c *checker) hasLaterRotation(report *stageReport, lastHeight uint64) bool {
+	for _, final := range c.transactions {
+		if final.Sender == report.Sender && report.Height < final.height && final.height <= lastHeight &&
+			slices.ContainsFunc(final.Operations, func(operation ledger.Operation) bool { return operation.Authority != nil }) {
+			return true
+		}
+	}
+	return false
 }

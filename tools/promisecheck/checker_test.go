@@ -112,6 +112,7 @@ func TestRequestMatchesItsTransactionWithTheClientsConditions(t *testing.T) {
 		{PlacementDeadline: protocol.NewPlacementDeadline(startUnixMs+1011, 0)}: "has the placement deadline",
 		{PlacementDeadline: protocol.NewDeadline(startUnixMs, 9_000)}:           "has the placement deadline",
 		{PlacementDeadline: protocol.NewDeadline(startUnixMs, 3_600_000)}:       "has the placement deadline",
+		{NamesWallet: true}:                  "names a wallet",
 		{NeedsSwitch: true}:                  "needs a switch",
 		{ExchangeID: protocol.ExchangeID{1}}: "names the exchange",
 	} {

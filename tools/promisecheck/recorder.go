@@ -65,6 +65,8 @@ type recorder struct {
 	finalPayouts sync.Map
 	// streamCursors maps a height to the first cursor that the topic blocks had for it.
 	streamCursors sync.Map
+	// senders maps the id of each submitted transaction to its ledger.Address.
+	senders sync.Map
 	// mempoolReports passes a report to probeMempool if that is idle.
 	mempoolReports chan stageReport
 	// timerDelaysMs belongs to measureTimerDelays until the observers have stopped.

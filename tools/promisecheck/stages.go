@@ -26,8 +26,9 @@ type stageReport struct {
 	Stage           api.Stage   `json:"stage"`
 	InclusionHeight uint64      `json:"inclusion_height,omitempty"`
 	IsStreamed      bool        `json:"is_streamed,omitempty"`
-	// LedgerState is set in the copy that probeMempool records.
+	// LedgerState and Sender are set in the copy that probeMempool records.
 	LedgerState ledgerapi.TransactionState `json:"ledger_state,omitempty"`
+	Sender      ledger.Address             `json:"sender,omitzero"`
 }
 
 // stageTransport records the responses to submissions, and the trader streams, as the client reads them.
@@ -48,6 +49,9 @@ func (t *stageTransport) RoundTrip(httpRequest *http.Request) (*http.Response, e
 	if isStream && t.refusesStreams {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: httpRequest}, nil
 	}
+	if httpRequest.URL.Path == api.SubmissionsPath && httpRequest.GetBody != nil {
+		t.recordSenders(httpRequest)
+	}
 	httpResponse, err := t.Transport.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, err
@@ -58,6 +62,26 @@ func (t *stageTransport) RoundTrip(httpRequest *http.Request) (*http.Response, e
 		httpResponse.Body = &stageReader{ReadCloser: httpResponse.Body, recorder: t.recorder, host: httpRequest.URL.Host}
 	}
 	return httpResponse, nil
+}
+
+// recordSenders skips what it cannot decode, which leaves checkStages without an excuse for that transaction.
+func (t *stageTransport) recordSenders(httpRequest *http.Request) {
+	var submission api.SubmissionRequest
+	if body, err := httpRequest.GetBody(); err != nil || json.NewDecoder(body).Decode(&submission) != nil {
+		return
+	}
+	for _, encoded := range submission.Transactions {
+		if signed, err := ledger.DecodeSignedTransaction(encoded); err == nil {
+			t.recorder.recordSender(signed)
+		}
+	}
+}
+
+// recordSender returns the id of signed.
+func (r *recorder) recordSender(signed *ledger.SignedTransaction) ledger.Hash {
+	id := signed.ComputeID()
+	r.senders.Store(id, signed.Transaction.Sender)
+	return id
 }
 
 type stageReader struct {
@@ -121,6 +145,8 @@ func (r *recorder) probeMempool(ctx context.Context) {
 		case report := <-r.mempoolReports:
 			if state, err := r.fetchLedgerState(ctx, report.ID); err == nil {
 				report.LedgerState, report.ReceivedMs = state, r.getElapsedMs()
+				sender, _ := r.senders.Load(report.ID)
+				report.Sender, _ = sender.(ledger.Address)
 				r.writeEntry(entry{Stage: &report})
 			}
 		}

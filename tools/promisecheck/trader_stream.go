@@ -62,7 +62,7 @@ func (s *streamObserver) Write(buffer []byte) (int, error) {
 		requests, _ := traderstream.DecodeRequests(message)
 		for _, sent := range requests {
 			if signed, err := ledger.DecodeSignedTransaction(sent.Transaction); err == nil {
-				s.ids.Store(sent.Tag, signed.ComputeID())
+				s.ids.Store(sent.Tag, s.recorder.recordSender(signed))
 			} else if sent.Kind == traderstream.RequestRelease {
 				s.ids.Store(sent.Tag, nil)
 			}
