@@ -24,6 +24,17 @@ func (f *fixture) startProxy(nodeURL string, serve func(http.ResponseWriter, *ht
 	return server.URL
 }
 
+// startPartialNode returns the URL of a node that retains either only the fills or only the closed orders.
+func (f *fixture) startPartialNode(hasFills bool) string {
+	prunedNode := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(f.startPrunedNode())))
+	return f.startProxy(f.Nodes()[1].URL, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if strings.HasSuffix(request.URL.Path, "/fills") != hasFills {
+			node = prunedNode
+		}
+		node.ServeHTTP(writer, request)
+	})
+}
+
 func newNodeClients(nodeURLs ...string) []*client.Client {
 	return mapList(nodeURLs, func(nodeURL *string) *client.Client { return require.Value(client.New(*nodeURL)) })
 }
@@ -34,20 +45,25 @@ func TestClosedOrdersAreLoadedFromANodeThatRetainsThem(t *testing.T) {
 	f.takeOrder(protocol.Buy, "1", "4")
 	f.StepUntil("the fill is final", func() bool { return f.call("GET myTrades?symbol=KALCOIN").selectFields("id") == "1" })
 	f.stopConnector()
-	// One node has only the fills, and the other only the closed orders.
-	prunedNode := httputil.NewSingleHostReverseProxy(require.Value(url.Parse(f.startPrunedNode())))
-	startPartialNode := func(hasFills bool) string {
-		return f.startProxy(f.Nodes()[1].URL, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
-			if strings.HasSuffix(request.URL.Path, "/fills") != hasFills {
-				node = prunedNode
-			}
-			node.ServeHTTP(writer, request)
-		})
-	}
-	f.options.Directory, f.options.HistoryNodes = t.TempDir(), newNodeClients(startPartialNode(true), startPartialNode(false))
+	f.options.Directory, f.options.HistoryNodes = t.TempDir(), newNodeClients(f.startPartialNode(true), f.startPartialNode(false))
 	f.startConnector()
 	require.Equal(t, "Duplicate order sent.", f.callWithBlocks("%s", formatLimitOrder("a", "SELL", "1", "4")).selectFields("msg"))
 	require.Equal(t, "1", f.call("GET myTrades?symbol=KALCOIN").selectFields("id"))
+}
+
+func TestFillKeepsTheClientIDOfAPrunedOrderUsed(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "4")
+	f.takeOrder(protocol.Buy, "1", "4")
+	f.StepUntil("the fill is final", func() bool { return f.call("GET myTrades?symbol=KALCOIN").selectFields("id") == "1" })
+	f.stopConnector()
+	nodeURL := f.startPartialNode(true)
+	f.options.Directory, f.options.HistoryNodes = t.TempDir(), newNodeClients(nodeURL, nodeURL)
+	f.startConnector()
+	require.Equal(t, "Duplicate order sent.", f.callWithBlocks("%s", formatLimitOrder("a", "SELL", "1", "4")).selectFields("msg"))
+	require.Equal(t, "-1007", f.call("GET order?symbol=KALCOIN&origClientOrderId=a").selectFields("code"))
+	require.Equal(t, "", f.call("GET allOrders?symbol=KALCOIN").selectFields("orderId"))
+	require.Equal(t, "NEW", f.callWithBlocks("%s", formatLimitOrder("b", "SELL", "1", "4")).selectFields("status"))
 }
 
 func TestNodeOfAnotherNetworkSuppliesNoHistory(t *testing.T) {

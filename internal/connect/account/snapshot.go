@@ -154,7 +154,24 @@ func (s *Store) applyHistory(latest *snapshot, closedOrders []api.Order, fills [
 				u.closeOrder(order, StatusLost)
 			}
 		}
+		u.addLostOrders(fills, reloadRecordCountMax-len(closedOrders))
 	})
+}
+
+// addLostOrders stores as lost the newest countMax orders that only fills show, so that their client ids stay used. A node retains
+// fills far longer than closed orders.
+func (u *update) addLostOrders(fills []api.Fill, countMax int) {
+	for index := len(fills) - 1; index >= 0 && countMax > 0; index-- {
+		fill := &fills[index]
+		order := u.loadOrder(OrderKey{fill.Market, fill.OrderID})
+		if !isConnectorOrderID(fill.OrderID) || (order.ID != 0 && order.Status != api.OrderRejected) {
+			continue
+		}
+		order.Order = api.Order{ID: fill.OrderID, Market: fill.Market, Status: StatusLost}
+		order.CreatedMs, order.UpdatedMs = cmp.Or(order.CreatedMs, fill.TimestampMs), fill.TimestampMs
+		u.saveOrder(order)
+		countMax--
+	}
 }
 
 // sumFills returns what each order of fills has filled with them.
