@@ -40,6 +40,18 @@ func (s *State) findTradeKey(account book.AccountID, key ledger.Address) (_ Trad
 	return TradeKey{}, false
 }
 
+// Grants iterates over each current trade key with the account that has granted it. It visits every account with controls.
+func (s *State) Grants(yield func(key, account ledger.Address) bool) {
+	var buffer [protocol.TradeKeysMax]TradeKey
+	for account := range book.AccountID(s.controls.records.Len()) {
+		for _, granted := range s.controls.getPacked(account).appendTradeKeys(buffer[:0]) {
+			if !granted.isExpired(s.checkpoint.Height, s.timestampMs) && !yield(granted.Key, s.accounts.getOwner(account)) {
+				return
+			}
+		}
+	}
+}
+
 func (x *executor) grantTradeKey(request *protocol.GrantTradeKey) protocol.Reason {
 	switch expiryReason := x.validateExpiry(request.Deadline, request.ExpiryHeight); {
 	case !x.isValidRecipient(request.Key) || request.Key == x.sender.owner:

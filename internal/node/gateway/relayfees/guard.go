@@ -62,7 +62,7 @@ type admission struct {
 	isFreeSwitch bool
 }
 
-// senderRecord is what the requests of a key, and the blocks, have shown.
+// senderRecord is what the requests of a key have shown.
 type senderRecord struct {
 	// account is the latest payer for which the key was authorized.
 	account ledger.Address
@@ -88,7 +88,9 @@ type Guard struct {
 	// countedHeight is the highest block whose fees have been counted.
 	countedHeight uint64
 	senders       *simplelru.LRU[ledger.Address, senderRecord]
-	freeCount     uint64
+	// grantors caches findGrantor until the next block. It is nil until a key that senders lacks has sent a no-op.
+	grantors  map[ledger.Address]ledger.Address
+	freeCount uint64
 }
 
 // NewGuard returns a Guard that knows no account's history.
@@ -134,7 +136,7 @@ func (g *Guard) Admit(state *exchange.State, transaction *ledger.Transaction) le
 	case hasSeat(signers, transaction.Sender) && g.seatCounts[transaction.Sender]+request.totalCount <= seatCountMax:
 		g.seatCounts[transaction.Sender] += request.totalCount
 		refusal = ledger.SubmitResult{}
-	case request.noOpCount == request.totalCount && g.tryDebitNoOps(position, request.totalCount):
+	case request.noOpCount == request.totalCount && g.tryDebitNoOps(state, position, request.totalCount):
 		refusal = ledger.SubmitResult{}
 	case refusal.Code != ledger.SubmitMempoolFull && request.totalCount <= g.freeCount:
 		g.freeCount, refusal = g.freeCount-request.totalCount, ledger.SubmitResult{}
@@ -214,8 +216,11 @@ func (g *Guard) recordSender(position slot, checked *request, isAdmitted bool) {
 }
 
 // tryDebitNoOps subtracts count from the no-ops of the sender's account and returns true, or changes nothing if too few remain.
-func (g *Guard) tryDebitNoOps(position slot, count uint64) bool {
+func (g *Guard) tryDebitNoOps(state *exchange.State, position slot, count uint64) bool {
 	record, found := g.senders.Get(position.sender)
+	if !found {
+		record.account, found = g.findGrantor(state, position.sender)
+	}
 	remainingCount, requiredCount := getCount(g.noOpCounts, record.account, initialNoOpCount), count+reservedNoOpCount
 	if _, isPending := g.admissions[record.cancellation]; isPending && position.lane == record.cancellation.lane && position.sequence < record.cancellation.sequence {
 		requiredCount = count
@@ -225,6 +230,20 @@ func (g *Guard) tryDebitNoOps(position slot, count uint64) bool {
 	}
 	g.noOpCounts.Add(record.account, remainingCount-count)
 	return true
+}
+
+// findGrantor returns an account that has granted key. Anyone can grant any key, so it is the one with the most no-ops.
+func (g *Guard) findGrantor(state *exchange.State, key ledger.Address) (account ledger.Address, found bool) {
+	if g.grantors == nil {
+		g.grantors = map[ledger.Address]ledger.Address{}
+		for granted, grantor := range state.Grants {
+			if other, isShared := g.grantors[granted]; !isShared || getCount(g.noOpCounts, grantor, initialNoOpCount) > getCount(g.noOpCounts, other, initialNoOpCount) {
+				g.grantors[granted] = grantor
+			}
+		}
+	}
+	account, found = g.grantors[key]
+	return account, found
 }
 
 func (g *Guard) addAdmission(position slot, added admission) {
@@ -262,6 +281,7 @@ func subtractCount[Key comparable](counts map[Key]uint64, key Key, count uint64)
 func (g *Guard) AddBlock(block *event.Block) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.grantors = nil
 	includedCounts, chargedCounts, paidCounts := map[ledger.Address]uint64{}, map[ledger.Address]uint64{}, map[ledger.Address]uint64{}
 	for index := range block.Source.Transactions {
 		included, _ := g.removeAdmission(newSlot(&block.Source.Transactions[index].Transaction))
@@ -278,11 +298,6 @@ func (g *Guard) AddBlock(block *event.Block) {
 		if charge.Fee == protocol.OperationFee {
 			chargedCounts[charge.Payer] += charge.Count
 			paidCounts[charge.Payer] += charge.PaidCount
-		}
-		if !charge.TradeKey.IsZero() { // After a failover, the key's first request may be a no-op.
-			record, _ := g.senders.Get(charge.TradeKey)
-			record.account = charge.Payer
-			g.senders.Add(charge.TradeKey, record)
 		}
 	}
 	if block.Height <= g.countedHeight { // A fork's blocks mostly repeat the fees of those that they replace.

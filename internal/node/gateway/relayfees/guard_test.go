@@ -109,13 +109,19 @@ func TestNoOpsOfRefusedTransactionsPrecedeACancel(t *testing.T) {
 	}
 }
 
-// EVM-4: another gateway has relayed the key's operations.
-func TestBlocksNameTheAccountOfAKeysNoOps(t *testing.T) {
-	f := newFixture(10)
-	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1))
-	f.admitted = append(f.admitted, f.NewOperations(tradeKey, failingCancel))
-	f.applyBlock()
-	require.Equal(t, [2]any{initialNoOpCount - reservedNoOpCount, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 1000))
+// EVM-4: after a failover or a restart, a key's first request may be a no-op.
+func TestGrantsNameTheAccountOfAKeysNoOps(t *testing.T) {
+	const freeNoOpCount = initialNoOpCount - reservedNoOpCount
+	f, laterKey, stranger := newFixture(10), ledger.Address{0xbc}, ledger.Address{0xcc}
+	require.Equal(t, [2]any{0, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(laterKey, protocol.NoOp{}, 1))
+	require.Equal(t, [2]any{4, ledger.SubmitAccepted}, f.submitRepeatedly(tradeKey, protocol.NoOp{}, 4))
+
+	// A stranger without no-ops grants the key too. The keys of one account share its no-ops.
+	grant := protocol.GrantTradeKey{Key: laterKey, ExpiryHeight: 1000}
+	f.noOpCounts.Add(stranger, 0)
+	f.applyBlock(f.NewDeposit(stranger, replaytest.Coin, 5000, ""), f.NewOperations(stranger, grant), f.NewOperations(owner, grant))
+	require.Equal(t, true, f.chain.State().CanCharge(stranger, laterKey))
+	require.Equal(t, [2]any{freeNoOpCount - 4, ledger.SubmitInsufficientFunds}, f.submitRepeatedly(laterKey, protocol.NoOp{}, 1000))
 }
 
 // EVM-5: a maker's funds are all in its ladder.
