@@ -71,6 +71,8 @@ type Operator struct {
 	FeedPrices        map[string]string `json:"feed_prices" doc:"The last price feed, by market symbol."`
 	FeedHeight        uint64            `json:"feed_height"`
 
+	FalseHeartbeatHeight uint64 `json:"false_heartbeat_height,omitempty" doc:"From rules version 6, the block of its last heartbeat with a false hash. A later correct one does not remove it."`
+
 	ElectedWeight         string         `json:"elected_weight" doc:"The weight in votes, which a suspended signer keeps."`
 	ApprovedBond          string         `json:"approved_bond" doc:"The part of the bond that an election counts."`
 	ExpulsionWeight       string         `json:"expulsion_weight,omitempty" doc:"The weight that supports its expulsion."`

@@ -126,6 +126,8 @@ type Rules struct {
 	HasConditions bool
 	// RequiresWalletRecipients: on an EVM chain, an operation pays another account than its sender only with Conditions.NamesWallet.
 	RequiresWalletRecipients bool
+	// RecordsFalseHeartbeats: an operator keeps the block of its last heartbeat with a false state hash.
+	RecordsFalseHeartbeats bool
 	// RelaysDepositRefundsUnpaid: the trading fees pay no WithdrawalFee for the refund of a deposit. Anyone can cause one for less
 	// gas than that fee covers, and relay it.
 	RelaysDepositRefundsUnpaid bool
@@ -245,6 +247,7 @@ func newRulesV6() Rules {
 	rules.ParameterCount = ExchangeIDRequired + 1
 	rules.HasConditions = true
 	rules.RequiresWalletRecipients = true
+	rules.RecordsFalseHeartbeats = true
 	rules.RelaysDepositRefundsUnpaid = true
 	rules.DerivesWithReserves = true
 	rules.FillsPacedBatches = true

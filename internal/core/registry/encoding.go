@@ -107,7 +107,7 @@ func readPrimaryAmounts(reader *codec.Reader) Amounts {
 }
 
 func (r *Registry) appendOperator(buffer []byte, o *Operator) []byte {
-	buffer = append(append(append(buffer, o.Owner[:]...), o.SigningKey[:]...), byte(o.ReportedHealth))
+	buffer = o.appendHealth(append(append(buffer, o.Owner[:]...), o.SigningKey[:]...))
 	buffer = codec.AppendBytes(appendPrimaryAmounts(appendFields(buffer, o.listIntegerFields()), o.Fees), o.Endpoint)
 	buffer = codec.AppendCount(o.appendAdmission(buffer), len(o.Approvals))
 	for _, approval := range o.Approvals {
@@ -131,7 +131,7 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	reader.ReadFixed(o.Owner[:])
 	reader.ReadFixed(o.SigningKey[:])
 	o.setSigningKey(o.SigningKey)
-	o.ReportedHealth = readHealth(reader, o.Owner)
+	o.readHealthFields(reader, r.Rules().RecordsFalseHeartbeats)
 	readFields(reader, o.listIntegerFields())
 	o.Fees = readPrimaryAmounts(reader)
 	o.Endpoint = reader.ReadString("endpoint", protocol.EndpointBytesMax)
@@ -148,12 +148,36 @@ func (r *Registry) readOperator(reader *codec.Reader) *Operator {
 	return o
 }
 
-func readHealth(reader *codec.Reader, owner ledger.Address) Health {
-	health := Health(reader.ReadUint8())
-	if health > Diverged {
-		reader.Failf("operator %s has health %d", owner, uint8(health))
+// flagFalseHeartbeat marks an operator's health that FalseHeartbeatHeight follows.
+const flagFalseHeartbeat = 0x80
+
+func (o *Operator) appendHealth(buffer []byte) []byte {
+	if o.FalseHeartbeatHeight == 0 {
+		return append(buffer, byte(o.ReportedHealth))
 	}
-	return health
+	return codec.AppendUint(append(buffer, byte(o.ReportedHealth)|flagFalseHeartbeat), o.FalseHeartbeatHeight)
+}
+
+func (o *Operator) readHealthFields(reader *codec.Reader, recordsFalseHeartbeats bool) {
+	encoded := reader.ReadUint8()
+	if recordsFalseHeartbeats && encoded&flagFalseHeartbeat != 0 {
+		encoded &^= flagFalseHeartbeat
+		if o.FalseHeartbeatHeight = reader.ReadUint(); o.FalseHeartbeatHeight == 0 {
+			reader.Failf("operator %s has a false heartbeat in block 0", o.Owner)
+		}
+	}
+	o.ReportedHealth = decodeHealth(reader, encoded, o.Owner)
+}
+
+func readHealth(reader *codec.Reader, owner ledger.Address) Health {
+	return decodeHealth(reader, reader.ReadUint8(), owner)
+}
+
+func decodeHealth(reader *codec.Reader, encoded byte, owner ledger.Address) Health {
+	if Health(encoded) > Diverged {
+		reader.Failf("operator %s has health %d", owner, encoded)
+	}
+	return Health(encoded)
 }
 
 func (s *Set) appendTo(buffer []byte) []byte {

@@ -65,7 +65,11 @@ func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, hear
 	} else if heartbeat.StateHash != *r.locateRecentHash(heartbeat.FinalHeight) {
 		health = Diverged
 	}
-	r.recordHeartbeat(r.modifyOperator(operator).GetKeyRecord(key), health, lagBlocks)
+	operator = r.modifyOperator(operator)
+	if health == Diverged && r.Rules().RecordsFalseHeartbeats {
+		operator.FalseHeartbeatHeight = r.height
+	}
+	r.recordHeartbeat(operator.GetKeyRecord(key), health, lagBlocks)
 	return protocol.ReasonNone
 }
 

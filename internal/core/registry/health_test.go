@@ -201,3 +201,19 @@ func TestVersion1NeverFreezesCustody(t *testing.T) {
 	n.height = 1 << 30
 	require.Equal(t, false, n.IsFrozenSince(1))
 }
+
+func TestOperatorKeepsAFalseHeartbeatAfterACorrectOneFromVersion6(t *testing.T) {
+	for _, rulesVersion := range []uint64{5, 6} {
+		n := newNetworkWith(t, repeatBond(5, testBond), parameterValues{protocol.RulesVersion: rulesVersion})
+		n.advanceBlocks(2 * feeIntervalBlocks)
+		node, expectedHeights := n.nodes[0], map[uint64]uint64{6: n.height}
+		node.hasWrongHash = true
+		n.sendHeartbeat(node)
+		node.hasWrongHash = false
+		n.advanceBlocks(1)
+		n.sendHeartbeat(node)
+		n.restoreSnapshot()
+		require.Equal(t, Healthy, n.GetHealth(n.getOperator(node)))
+		require.Equal(t, []uint64{expectedHeights[rulesVersion], 0}, []uint64{n.getOperator(node).FalseHeartbeatHeight, n.getOperator(n.nodes[1]).FalseHeartbeatHeight})
+	}
+}

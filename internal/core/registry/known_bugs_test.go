@@ -17,19 +17,6 @@ func TestExpectedFailureSignersAreHealthyOnAChainWithSlowFinality(t *testing.T) 
 	require.ExpectedFailure(t, "CHAIN-2", n.PooledFees().Get(0) == 1_000)
 }
 
-func TestExpectedFailureOperatorShowsAFalseHeartbeatAfterACorrectOne(t *testing.T) {
-	n := newNetwork(t, 5)
-	n.advanceBlocks(2 * feeIntervalBlocks)
-	node := n.nodes[0]
-	node.hasWrongHash = true
-	n.sendHeartbeat(node)
-	require.Equal(t, Diverged, n.GetHealth(n.getOperator(node)))
-	node.hasWrongHash = false
-	n.advanceBlocks(1)
-	n.sendHeartbeat(node)
-	require.ExpectedFailure(t, "WEB-400", n.getOperator(node).ReportedHealth == Healthy)
-}
-
 func TestExpectedFailureSignerThatSignsNoBatchEarnsNoFees(t *testing.T) {
 	n := newNetwork(t, 10)
 	n.advanceBlocks(2 * feeIntervalBlocks)

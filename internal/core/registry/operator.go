@@ -44,6 +44,8 @@ type Operator struct {
 	HeartbeatRecord
 	// replacedKeys holds the operator's earlier keys that still have its seat in a set.
 	replacedKeys []replacedKey
+	// FalseHeartbeatHeight is the block of the last Diverged heartbeat of any of its keys under protocol.Rules.RecordsFalseHeartbeats, or 0.
+	FalseHeartbeatHeight uint64
 
 	// Feed holds the prices reported in block FeedHeight, indexed by MarketID.
 	Feed       []uint64

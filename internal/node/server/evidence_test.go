@@ -82,6 +82,7 @@ func TestHashAgreementKeepsAFalseHashAndDropsAnOldAgreement(t *testing.T) {
 	silent := getOperator(0)
 	require.Equal(t, []any{"silent", api.HashDiffers, height}, []any{silent.Health, silent.HashAgreement, silent.AttestedHeight})
 	require.Equal(t, api.HashUnknown, getOperator(1).HashAgreement)
+	require.Equal(t, []uint64{height, 0}, []uint64{silent.FalseHeartbeatHeight, getOperator(1).FalseHeartbeatHeight})
 
 	// A restarted node has compared no attestation, but has saved those for which it halted.
 	halt := &api.Halt{Height: 7, Signers: []ledger.Address{replaytest.OwnerKey(2).Address()}, Attestations: make([]protocol.Attestation, 1)}

@@ -58,7 +58,7 @@ func (r Renderer) RenderOperator(signers *registry.Registry, operator *registry.
 		FeedPrices: r.renderPrices(operator.Feed), FeedHeight: operator.FeedHeight,
 		ElectedWeight: r.formatBond(signers.Elected().GetWeight(operator.Owner)),
 		ApprovedBond:  r.formatBond(operator.GetCountedBond()), AbsentBlocks: signers.CountAbsentBlocks(operator),
-		ApprovalHeight: operator.ApprovalHeight, ExpulsionHeight: operator.ExpulsionHeight,
+		ApprovalHeight: operator.ApprovalHeight, ExpulsionHeight: operator.ExpulsionHeight, FalseHeartbeatHeight: operator.FalseHeartbeatHeight,
 		SupportedRulesVersion: operator.SupportedRulesVersion,
 		MarketVotes:           r.renderMarketVotes(signers, registry.ListVotes(operator.MarketVotes)),
 	}

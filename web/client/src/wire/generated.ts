@@ -741,6 +741,8 @@ export interface components {
       expulsion_height?: number;
       /** @description The weight that supports its expulsion. */
       expulsion_weight?: string;
+      /** @description From rules version 6, the block of its last heartbeat with a false hash. A later correct one does not remove it. */
+      false_heartbeat_height?: number;
       feed_height: number;
       /** @description The last price feed, by market symbol. */
       feed_prices: {

@@ -161,10 +161,15 @@ function buildColumns({ active, height }: wire.Signers): Column<wire.Operator>[]
     {
       header: "State hash",
       renderCell: (operator) => (
-        <Badge tone={AGREEMENT_TONES[operator.hash_agreement]}>
-          {formatCode(operator.hash_agreement)}
-          {operator.hash_agreement !== "unknown" && ` at ${formatInteger(operator.attested_height)}`}
-        </Badge>
+        <>
+          <Badge tone={AGREEMENT_TONES[operator.hash_agreement]}>
+            {formatCode(operator.hash_agreement)}
+            {operator.hash_agreement !== "unknown" && ` at ${formatInteger(operator.attested_height)}`}
+          </Badge>{" "}
+          {operator.false_heartbeat_height !== undefined && operator.hash_agreement !== "differs" && (
+            <Badge tone="warning">Differed at {formatInteger(operator.false_heartbeat_height)}</Badge>
+          )}
+        </>
       ),
     },
     {
