@@ -6,10 +6,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
+
+func TestExpectedFailureCancelCoversTheMemoOrderOfAnEarlierDeposit(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.startCall(func() (*api.TransactionLookup, error) {
+			return f.Deposit(t.Context(), Funds{"0.5", "COIN"}, "buy 1 KAL @ 0.25")
+		})
+		getError := f.startOperation(protocol.CancelAll{Market: protocol.AllMarkets})
+		f.base.produceBlocks(finalBlocks)
+		require.ExpectedFailure(t, "CLIENT-401", errors.Is(getError(), ErrPartiallyExecuted))
+	})
+}
 
 func TestExpectedFailureTransactionThatLostItsSequenceNumberLongAgoIsSettled(t *testing.T) {
 	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {

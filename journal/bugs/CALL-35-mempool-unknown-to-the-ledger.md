@@ -17,4 +17,4 @@ Without the rotation, the ledger keeps the transfer.
 
 **What remains:** The ledger announces no eviction from a full mempool. A node without the account table notices only an expiry.
 
-**Test:** `TestTransactionThatABlockInvalidatesLeavesStageMempool`.
+**Tests:** `TestTransactionThatABlockInvalidatesLeavesStageMempool`, and `TestExpectedFailureEvictedTransactionLeavesStageMempool` for the rest. The promise check excuses a lost transaction only by a rotation above the report's block.

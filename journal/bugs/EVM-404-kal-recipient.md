@@ -9,7 +9,7 @@
 **Fix:** From rules version 6, a withdrawal, a token transfer or a listing that pays another account needs the condition `NamesWallet` on an EVM chain, and is rejected with it on the simulated ledger. The clients set it only for an address in the `0x` form.
 A memo is exempt, because the deriver accepts only that form there. Checksummed text in the operation would cost 22 more bytes and prove no more, since a program can compute it from any bytes.
 
-**Cost:** One byte. Clients of 0.5.0 can pay only their own address after the activation. A TypeScript payment in the 30 s after the activation can be rejected once, and is safe to repeat.
+**Cost:** One byte. Clients of 0.5.0 can pay only their own address after the activation. Any client's payment that is in flight at the activation is rejected, and so can a TypeScript payment in the next 30 s. Each is safe to repeat.
 
 **What remains:** A program that sets the condition for an Ed25519 key's bytes still loses the coins. The audit checks the rule. The reference model and the simulation do not.
 

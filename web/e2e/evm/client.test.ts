@@ -289,6 +289,22 @@ test.concurrent("a wallet's calls follow the earlier calls of its trade-only key
   expect([cancellation.orderCount, openOrderCounts]).toEqual([1, [0, 0]]);
 });
 
+// Once the bug is fixed, the order never settles, so make this a regression test and delete its row in docs/known-issues.md.
+test.concurrent("expected failure of CLIENT-401: a key's call follows its wallet's earlier one", async ({ expect }) => {
+  const wallet = devnet.takeWallet();
+  const signer = generateKey(wallet.address);
+  const client = await devnet.connectClient(wallet, { signer });
+  await Promise.all([client.deposit("USD", "10"), client.grantTradeKey(signer.address, DAY_MS)]);
+  // The wallet's prompt stays open until the later order has ended.
+  wallet.intercept = async ({ method }) => {
+    if (method === "eth_sendTransaction") await Promise.allSettled([order]);
+  };
+  const revocation = client.revokeTradeKey(signer.address);
+  const order = client.createOrder("KAL/USD", "limit", "buy", "20", "0.4");
+  await revocation;
+  expect((await order).status).toBe("open");
+});
+
 test.concurrent("concurrent deposits with a memo each get their own allowance", async ({ expect }) => {
   const client = await devnet.connectClient(devnet.takeWallet());
   const deposits = await Promise.all([0, 1].map(() => client.deposit("USD", "5", "deposit")));
