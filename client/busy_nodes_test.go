@@ -58,6 +58,21 @@ func TestProbesOfBusyNodesAbandonNoRequest(t *testing.T) {
 		time.Sleep(delay)
 		require.Equal(t, 0, nodes.abandonedCount.Load())
 		require.Equal(t, 1+3, f.countRequests())
+
+		require.Value(f.Client().GetStatus(t.Context()))
+		time.Sleep(delay)
+		require.Equal(t, 1, f.countRequests()) // Since all were silent, none is probed.
+	})
+}
+
+func TestSlowHandshakeOfBusyNodesIsNotAbandoned(t *testing.T) {
+	runWithDelayingNodes(t, 2, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+		nodes.requestDelay.Store(int64(4 * time.Second))
+		nodes.handshakeDelay.Store(int64(7 * time.Second))
+		getError := f.startCancel()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, getError())
+		require.Equal(t, [2]int64{0, 0}, [2]int64{nodes.abandonedCount.Load(), nodes.submissionCount.Load()})
 	})
 }
 

@@ -36,6 +36,13 @@ func (t *Trader) buildOrder(ctx context.Context, order Order, purpose orderPurpo
 		operation, err = t.validateOrder(order, marketID, purpose, state)
 		return err
 	}
+	if purpose == newOrder && t.key != nil {
+		finishRead, err := t.waitForFirstOrder(ctx)
+		if err != nil {
+			return operation, err
+		}
+		defer finishRead()
+	}
 	// With a stream, the node judges the price of a new order, and any preflight can supply the balances.
 	symbol, needsPrices := t.Catalog().FormatMarket(marketID), !order.AllowFarPrice
 	if old := t.combinePreflights(symbol); old.Preflight != nil && purpose == newOrder && t.sender.hasLiveStream() &&

@@ -52,6 +52,8 @@ type Trader struct {
 	network        *api.Network
 	options        TraderOptions
 	preflightReads singleflight.Group
+	// firstOrderRead, unless nil, is closed once the first order has had its preflight. The mutex guards it.
+	firstOrderRead chan struct{}
 	// rulesVersion is the highest that a node has reported.
 	rulesVersion atomic.Uint64
 	nextOrderID  atomic.Uint64

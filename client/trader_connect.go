@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/client/internal/transport"
 )
 
@@ -13,6 +14,59 @@ func (t *Trader) Connect(ctx context.Context) error {
 		return err
 	}
 	return t.sender.connectStream()
+}
+
+// waitForFirstOrder delays an order while an earlier one makes the Trader's first read and handshake, after which it needs no read.
+// Otherwise each order would add a request and a connection to a node that is slow. finishRead must follow the order's own read.
+func (t *Trader) waitForFirstOrder(ctx context.Context) (finishRead func(), err error) {
+	t.mutex.Lock()
+	firstRead, isFirst := t.firstOrderRead, t.firstOrderRead == nil && t.lastPreflight.Preflight == nil
+	if isFirst {
+		t.firstOrderRead = make(chan struct{})
+	}
+	t.mutex.Unlock()
+	if isFirst {
+		return t.finishFirstRead, nil
+	}
+	if err := waitUnlessNil(ctx, firstRead); err != nil {
+		return nil, err
+	}
+	return func() {}, waitUnlessNil(ctx, t.sender.getFirstHandshake())
+}
+
+func (t *Trader) finishFirstRead() {
+	if t.combinePreflights("").Preflight != nil {
+		_ = t.sender.connectStream() // The order's own delivery reports that the Sender is closed.
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	close(t.firstOrderRead)
+	t.firstOrderRead = nil
+}
+
+func waitUnlessNil(ctx context.Context, done <-chan struct{}) error {
+	if done == nil {
+		return nil
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return nodepool.GetContextError(ctx)
+	}
+}
+
+// getFirstHandshake is GetFirstHandshake of the selected node's stream.
+func (s *Sender) getFirstHandshake() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil
+	}
+	if stream, isStream := s.getLink(s.client.caller.GetSelected()).(interface{ GetFirstHandshake() <-chan struct{} }); isStream {
+		return stream.GetFirstHandshake()
+	}
+	return nil
 }
 
 func (s *Sender) connectStream() error {

@@ -231,6 +231,23 @@ func TestOrderOnAStreamNeedsNoReadAndItsNodeJudgesItsPrice(t *testing.T) {
 	})
 }
 
+func TestConcurrentFirstOrdersMakeOneReadOfASlowNode(t *testing.T) {
+	runWithStreams(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.responseDelay = 400 * time.Millisecond
+		f.countRequests()
+		var calls []func() error
+		for _, market := range []string{"KAL/COIN", "KAL/USD", "KAL/USD"} {
+			calls = append(calls, f.startCall(func() (*api.TransactionLookup, error) {
+				return f.PlaceOrder(t.Context(), Order{Market: market, Side: protocol.Sell, Price: "4", Quantity: "1"})
+			}))
+			time.Sleep(300 * time.Millisecond) // The last starts during the handshake.
+		}
+		f.base.produceBlocks(1)
+		require.NoError(t, errors.Join(calls[0](), calls[1](), calls[2]()))
+		require.Equal(t, 1, f.countRequests())
+	})
+}
+
 func TestSenderKeepsItsDebtBoundedUnlessACancelFollows(t *testing.T) {
 	runWithStreams(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
 		f.nodes[0].creditBytes.Store(1)

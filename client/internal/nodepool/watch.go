@@ -28,7 +28,9 @@ var errUnresponsive = errors.New("the node is unresponsive or stale, and another
 // WatchRequest is WatchNode for a request that the node may hold for holdTime.
 func (c Caller) WatchRequest(ctx context.Context, index int, holdTime time.Duration) (context.Context, func()) {
 	return c.WatchNode(ctx, index, holdTime+c.ComputeTimeout(index, RequestProbeDelay),
-		func(context.Context) bool { return c.isSendingUpdates(index) || c.pauseTime.isWithin(OverloadMemory) })
+		func(context.Context) bool {
+			return c.isSendingUpdates(index) || c.pauseTime.isWithin(OverloadMemory) || c.WereAllSilent()
+		})
 }
 
 // WatchNode returns a context that ends with errUnresponsive once another node has replaced the node at index.
@@ -106,8 +108,19 @@ func (c Caller) replaceNode(ctx context.Context, index int) bool {
 		if isSilent && ctx.Err() == nil {
 			c.markSilent(index)
 		}
+	} else if isSilent && c.areOthersSilent(index) {
+		c.allSilentTime.setNow()
 	}
 	return found
+}
+
+func (c Caller) areOthersSilent(index int) bool {
+	for offset := range min(c.Len()-1, probedNodesMax) {
+		if !c.isSilent((index + 1 + offset) % c.Len()) {
+			return false
+		}
+	}
+	return true
 }
 
 // IsUnresponsive reports whether the node at index leaves a probe unanswered for timeout.

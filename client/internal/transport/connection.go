@@ -24,6 +24,8 @@ import (
 const (
 	// handshakeTimeout ends the wait for a greeting. A proxy may also ignore a WebSocket instead of refusing it.
 	handshakeTimeout = 5 * time.Second
+	// busyHandshakeTimeout replaces it while all nodes are busy, because a new attempt would start at the end of the same queue.
+	busyHandshakeTimeout = 15 * time.Second
 	// deadConnectionMargin is by how much an update may be late before its connection is closed. Senders leave it much sooner.
 	deadConnectionMargin = 8 * time.Second
 	// announcedTimeMax bounds the silence that a node can announce.
@@ -57,6 +59,9 @@ type follow struct {
 type connection struct {
 	stream *stream
 	cancel context.CancelCauseFunc
+	// endHandshake closes handshakeEnded after the first update, or at the end of the connection.
+	handshakeEnded <-chan struct{}
+	endHandshake   context.CancelFunc
 	// watchdog ends a connection that has become silent.
 	watchdog *time.Timer
 	// responseTime is the time within which an update follows a request. It is roundTripTime and heartbeat, or the status's heartbeat if that is longer.
@@ -93,10 +98,16 @@ type connection struct {
 
 func startConnection(s *stream) *connection {
 	ctx, cancel := context.WithCancelCause(context.Background())
+	handshake, endHandshake := context.WithCancel(context.Background())
+	timeout := handshakeTimeout
+	if s.caller.WereAllSilent() {
+		timeout = busyHandshakeTimeout
+	}
 	c := &connection{
+		handshakeEnded: handshake.Done(), endHandshake: endHandshake,
 		stream: s, cancel: cancel, responseTime: s.computeConnectTime(), follows: map[uint64]*follow{}, activeLinks: map[*streamLink]bool{},
 		hasRequests: wait.NewSignal(), creditLimitBytes: traderstream.InitialCreditBytes,
-		watchdog: time.AfterFunc(handshakeTimeout, func() { cancel(errSilentConnection) }),
+		watchdog: time.AfterFunc(timeout, func() { cancel(errSilentConnection) }),
 	}
 	go c.run(ctx)
 	return c
@@ -161,6 +172,7 @@ func (c *connection) setIncluded(f *follow, isIncluded bool) {
 }
 
 func (c *connection) run(ctx context.Context) {
+	defer c.endHandshake()
 	socket, err := c.open(ctx)
 	isOpen := err == nil
 	if isOpen {
@@ -185,7 +197,9 @@ func (c *connection) run(ctx context.Context) {
 
 // isNodeSlow reports whether the handshake has timed out, and the node is as slow to answer a request. HTTP would cost it five times as much.
 func (c *connection) isNodeSlow(ctx context.Context) bool {
-	return errors.Is(context.Cause(ctx), errSilentConnection) && c.stream.caller.IsUnresponsive(context.WithoutCancel(ctx), c.stream.node, handshakeTimeout/2)
+	caller := c.stream.caller
+	return errors.Is(context.Cause(ctx), errSilentConnection) &&
+		(caller.WereAllSilent() || caller.IsUnresponsive(context.WithoutCancel(ctx), c.stream.node, handshakeTimeout/2))
 }
 
 // checkStatusGenesis stands in for a greeting, because a node of 699c950e ignores api.GenesisHeader.

@@ -171,6 +171,16 @@ func (l *streamLink) Connect() {
 	l.connect()
 }
 
+// GetFirstHandshake returns nil unless IsLive is false only because a handshake is in progress. The channel is closed when that ends.
+func (l *streamLink) GetFirstHandshake() <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection == nil || l.connection.status != nil || l.usesHTTP() || l.wasRecentlyLive() {
+		return nil
+	}
+	return l.connection.handshakeEnded
+}
+
 func (l *streamLink) connect() {
 	if !l.isClosed && l.connection == nil && !time.Now().Before(l.upgradeTime) {
 		l.connection = startConnection(l.stream)

@@ -86,6 +86,7 @@ func (r *updateReader) applyUpdate(update *traderstream.Update) error {
 		}
 		r.responseTime = r.roundTripTime + max(r.heartbeat, convertAnnouncedTime(status.HeartbeatMs))
 		r.stream.mutex.Unlock()
+		r.endHandshake()
 	}
 	r.stream.caller.ObserveHead(update.SignedHead)
 	r.reasons.AddDefinitions(update)
