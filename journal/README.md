@@ -37,7 +37,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [outcome-chain.md](outcome-chain.md): the outcomes that batches commit to, and forced batches
 - [node-epochs.md](node-epochs.md): a node's reports, and its order of epochs
 - [fast-signers.md](fast-signers.md): timeouts, collectors, delivery and catch-up at 250 ms
-- [round-trip-probes.md](round-trip-probes.md): why the replicas of `fast` restart BBR
+- [round-trip-probes.md](round-trip-probes.md): why the replicas of `fast` restart BBR and enlarge their receive buffers
 - [regional-shards.md](regional-shards.md): passing a block on within a region
 - [link-failover.md](link-failover.md): leaving a silent replica or gateway at 250 ms
 - [batched-reads.md](batched-reads.md): waking the trader streams' readers together, and the roofline of a call

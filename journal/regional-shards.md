@@ -37,3 +37,36 @@ The replica is the one party that knows who streams from it, and the kernel tell
 | The commit across regions | Its median is within 10 ms of the round trips in the emulation. Its tail came from [BBR's probes](round-trip-probes.md). |
 | Collectors | Left alone. Three are beside the leader, so a signature takes one trip. |
 | The block's cut-off | Left alone. The ledger does not know that a batch is due, and a later block delays every order. |
+
+## Measurements
+
+`kaldera bench traders --regions --profile fast --traders 400 --rate 100 --gateway-count 4` ran beside `kaldera bench filler --rate 1050000`, whose incompressible blocks have the peak's 260 kB on the wire.
+`tc` with `htb` limited what each replica's public port sent within its region. The signers' links were not limited; their share computes to 4 ms. One machine cannot replay the peak 100 times, so a temporary patch
+made each signer sleep for its own 35 to 80 ms before a large block. "After" includes the restarts of BBR, and the pool of encoders that was later replaced.
+
+**100 signers and 1 Gbit/s**, on a quiet 32-core machine, in alternating runs of 28 s. The filler filled under half of the blocks, for an unknown reason, so the table has the 90th and 99th percentile of all blocks. The host delayed the first run before.
+
+| ms after the timestamp | Before | After |
+|---|---|---|
+| Arrived at half of B's signers, p90 | 133, 111, 109 | 62, 61, 66 |
+| At 90% of all signers, p90 | 177, 163, 150 | 98, 98, 99 |
+| The same, p99 | 280, 367, 247 | 117, 111, 111 |
+| The batch is in the mempool, p90 | 259, 231, 233 | 188, 186, 189 |
+| The same, p99 | 294, 310, 273 | 204, 200, 203 |
+| Payouts in 1 block | 85%, 91%, 93% | 100% each |
+| Withdrawal p99 | 910, 940, 870 | 660, 670, 660 |
+
+**48 signers and 500 Mbit/s**, on 16 cores of a shared machine, with every block filled. Each row is one run, and gives the median and p99. The replicas of A then have 6 signers each, and send whole blocks.
+
+| | Arrived at half of B's signers | The batch is in the mempool | Payouts in 1 block |
+|---|---|---|---|
+| Before | 100, 173 | 214, 267 | 97% |
+| Regional shards alone; C's signers had moved to D at the start | 65, 107 | 189, 269 | 90% |
+| Before, again | 98, 135 | 214, 261 | 98% |
+| After | 56, 81 | 173, 200 | 100% |
+| After, with forks in 10% and 29% of the signers killed halfway | 60, 593 (replacements keep their orphans' timestamps) | 240, 426 | 73% |
+
+No call failed in these runs. So regional shards alone gain about 35 ms at the median, and the tail needed the other change too.
+A first run with 100 signers on those 16 cores collapsed after the change, with commits of 400 ms even for small blocks. We suspect other work on the machine; the quiet machine's processor time was within 8% for both kinds but in the delayed run.
+
+The fast simulation sends three in four blocks as regional shards, through all its faults.

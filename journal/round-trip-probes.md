@@ -1,4 +1,4 @@
-# BBR's round-trip probes on the replicas' links
+# TCP between the replicas of `fast`: BBR's probes and the receive window
 
 ## Problem
 
@@ -33,3 +33,18 @@ The emulator's packets have 60,000 bytes, so four of them hold most of a block. 
 
 **Wrong guess:** that the probes explain the payouts of 3 or more blocks in these runs. Both kinds had them, for the five blocks after the election. The first block holds
 what has gathered meanwhile, which was 1.5 MB, and its shards crossed the regions on connections that had never carried a large message. [Regional shards](regional-shards.md) avoid that, but need 8 signers at a replica.
+
+## The receive window of a new connection
+
+In most runs, the replica in C published its first blocks seconds late, and its signers sometimes left it for D. `ss` showed the padding of a new connection ([ledger-link.md](ledger-link.md))
+limited by the receive window for up to 2.9 s. Our explanation is that the initial buffer holds about one packet of 60,000 bytes, so no round trip delivers enough for the kernel to enlarge it.
+In some runs the first large blocks were over a second late too, long after the padding. After an election, every connection of the new leader carries its first large block.
+
+`SO_RCVBUF` is capped at a few hundred kilobytes by default, and turns the tuning off. But Linux also enlarges the buffer to fit `SO_RCVLOWAT`. A replica of `fast` now sets that to 4 MiB on each accepted connection, and back to 1.
+
+| Twelve starts of each kind, four and four at a time | The slowest of C's first 23 blocks, ms |
+|---|---|
+| Before | 80, 83, and 1,720 to 7,625 in the other ten |
+| After | 77 to 157 |
+
+The effect on the first large blocks is not proved: in the last group of runs both kinds had some that were seconds late, on a machine that other work shared. Packets of 1,500 bytes were not tried.

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/util/tcpsocket"
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
@@ -116,6 +117,10 @@ func (l watchingListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	l.peers.selectCongestionControl(socket)
+	if l.peers.isFast.Load() {
+		// With large packets, the kernel's tuning can leave the window at one packet for seconds, also during writePadding.
+		_ = tcpsocket.GrowReceiveBuffer(socket, ledger.DefaultBlockBytesMax) // It affects only speed.
+	}
 	return &acceptedConnection{Conn: socket}, nil
 }
 

@@ -19,6 +19,16 @@ func LimitUnsentBytes(socket io.Closer) error {
 	})
 }
 
+// GrowReceiveBuffer makes room for sizeBytes, up to half of the kernel's limit. It must precede the first read. Linux grows the buffer
+// to fit a low-water mark, which unlike SO_RCVBUF leaves its automatic tuning on. Elsewhere it may fail or do nothing.
+func GrowReceiveBuffer(socket io.Closer, sizeBytes int) error {
+	return useDescriptor(socket, func(descriptor int) error {
+		return errors.Join(
+			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, sizeBytes),
+			unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1))
+	})
+}
+
 func useDescriptor(socket io.Closer, use func(descriptor int) error) error {
 	systemSocket, isSystem := socket.(syscall.Conn)
 	if !isSystem {
