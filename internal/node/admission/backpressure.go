@@ -23,6 +23,9 @@ const (
 	// While clients wait for credit, their orders accumulate and would all arrive at once. So the exponent then grows
 	// by at most waitingExponentMax in the recovery time, and the limit stays although the clients' debts leave it unused.
 	waitingExponentMax = 1.5
+	// Signers that have caught up after lateBlocksSampleMin late blocks have replayed the mean rate of those. An excess shows only seconds
+	// later, so the limit rises cautiousDivisor times as slowly from that rate to cautiousFactorMax times it.
+	lateBlocksSampleMin, cautiousDivisor, cautiousFactorMax = 12, 3, 1.75
 	// unusedLimitFactor times the admitted rate is a limit that restricts nobody.
 	unusedLimitFactor = 4
 	// Signers that execute no batch for outageMs are absent, and fewer orders would not help them.
@@ -53,8 +56,11 @@ type Backpressure struct {
 	idleBlocks, punctualBlocks int
 	// admittedBytes over admittedSeconds is the recent rate of orders.
 	admittedBytes, admittedSeconds float64
-	blockTime                      time.Time
-	limit                          float64
+	// lateRateSum adds up that rate in the last run of lateBlockCount late or nearly late blocks.
+	lateRateSum    float64
+	lateBlockCount int
+	blockTime      time.Time
+	limit          float64
 }
 
 // NewBackpressure returns a Backpressure without a limit.
@@ -83,12 +89,18 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitin
 	if b.idleBlocks > b.outageBlocks {
 		lag = 0
 	}
+	if lag >= lateBlocksMin-1 {
+		if b.punctualBlocks > 0 {
+			b.lateRateSum, b.lateBlockCount = 0, 0
+		}
+		b.lateRateSum, b.lateBlockCount = b.lateRateSum+admittedRate, b.lateBlockCount+1
+	}
 	if b.punctualBlocks++; lag >= lateBlocksMin-1 {
 		b.punctualBlocks = 0
 	}
 	switch exponent := float64(2*b.punctualBlocks+1) / (b.recoveryBlocks * b.recoveryBlocks); {
 	case lag < lateBlocksMin && hasWaitingClients && max(b.punctualBlocks, b.idleBlocks) <= b.outageBlocks:
-		b.limit *= math.Exp(min(exponent, waitingExponentMax/b.recoveryBlocks))
+		b.limit *= math.Exp(min(exponent, b.computeWaitingExponentMax()))
 	case lag < lateBlocksMin:
 		b.limit *= math.Exp(exponent)
 		if b.limit > unusedLimitFactor*max(admittedRate, orderBytesPerSecondMin) {
@@ -99,6 +111,15 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitin
 	case lag == previousLag && lag > 2*lateBlocksMin:
 		b.limit = max(orderBytesPerSecondMin, backlogDecrease*min(b.limit, admittedRate))
 	}
+}
+
+// computeWaitingExponentMax bounds the limit's growth in one block while clients wait.
+func (b *Backpressure) computeWaitingExponentMax() float64 {
+	signerRate := b.lateRateSum / float64(max(1, b.lateBlockCount))
+	if b.lateBlockCount >= lateBlocksSampleMin && signerRate <= b.limit && b.limit < cautiousFactorMax*signerRate {
+		return waitingExponentMax / b.recoveryBlocks / cautiousDivisor
+	}
+	return waitingExponentMax / b.recoveryBlocks
 }
 
 // updateLag returns the number of blocks that the oldest outstanding batch has missed. A block whose transfer slots custody has

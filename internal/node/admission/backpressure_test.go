@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ type signerModel struct {
 	// unsigned holds the work that remains before each outstanding batch is signed, in blocks at the peak.
 	unsigned    []float64
 	outstanding []*payout.Batch
+	// pendingLimits, unless empty, holds the limits that have yet to affect a block. Waiting orders then use a limit above the peak too.
+	pendingLimits []float64
 }
 
 func newSignerModel(profile ledger.Profile) *signerModel {
@@ -40,6 +43,12 @@ func (m *signerModel) produceBlocks(count int, speed float64) (waitBlocksMax uin
 	for range count {
 		m.height++
 		share := min(1, m.GetLimit()/peakBytesPerSecond)
+		if len(m.pendingLimits) > 0 {
+			if share = 1; !math.IsInf(m.pendingLimits[0], 1) {
+				share = min(2, m.pendingLimits[0]/peakBytesPerSecond)
+			}
+			m.pendingLimits = append(m.pendingLimits[1:], m.GetLimit())
+		}
 		m.RecordOrders(share * peakBytesPerSecond * m.interval.Seconds())
 		admittedShare += share / float64(count)
 		signedCount := 0
@@ -70,6 +79,19 @@ func TestBackpressureBoundsTheLagOfSlowSignersAndThenEnds(t *testing.T) {
 			}
 			m.produceBlocks(3*int(m.recoveryBlocks), 2)
 			require.Equal(t, math.Inf(1), m.GetLimit())
+		}
+	}
+}
+
+// LOAD-2: once the signers had caught up, the limit overshot their capacity, and the second lag was longer than the first.
+func TestLaterLagsAreShortAlthoughTheLimitActsLate(t *testing.T) {
+	for _, speed := range []float64{0.6, 0.5, 0.4} {
+		m := newSignerModel(ledger.ProfileFast)
+		m.pendingLimits = slices.Repeat([]float64{math.Inf(1)}, 5)
+		m.produceBlocks(20, 2)
+		m.produceBlocks(50, speed)
+		if waitBlocks, admittedShare := m.produceBlocks(600, speed); waitBlocks > 12 || admittedShare < speed/2 {
+			t.Errorf("at speed %.1f, a batch waited %d blocks and %.2f of the orders were admitted", speed, waitBlocks, admittedShare)
 		}
 	}
 }
