@@ -133,6 +133,30 @@ func (m *Machine) releaseEntries(node int, entries []*entry) {
 	m.emit(Output{Type: OutputRelease, Node: node, IDs: listIDs(entries)})
 }
 
+// movePredecessors sends with urgent the earlier entries of its lane that another node, which has no credit, has yet to get into the
+// mempool. While the ledger is slow, that node holds them behind other traders' orders, because it does not know that an urgent one follows.
+func (m *Machine) movePredecessors(urgent *entry) {
+	for node := range m.links {
+		if node == m.Node {
+			continue
+		}
+		var moved []*entry
+		for e := range m.links[node].entries {
+			if e.lane == urgent.lane && e.Sequence < urgent.Sequence && !e.wasAdmitted && !e.isUrgent() && e.failedNode != m.Node {
+				moved = append(moved, e)
+			}
+		}
+		if len(moved) == 0 || m.config.HasCredit(node) {
+			continue
+		}
+		m.releaseEntries(node, sortEntries(moved))
+		for _, e := range moved {
+			e.mayBeAccepted = true
+			m.schedule(e, m.now)
+		}
+	}
+}
+
 // retryEntries gives each node one attempt at once, and lets a growing delay follow each round. With keepsNode, the delay comes first.
 func (m *Machine) retryEntries(node int, entries []*entry, retryAfter time.Duration, keepsNode bool) {
 	failedNode, attemptCount := noNode, m.config.NodeCount

@@ -139,6 +139,7 @@ func (m *Machine) Add(delivery Delivery) {
 	m.schedule(added, m.now)
 	if delivery.isUrgent() {
 		m.retryTime = 0
+		m.movePredecessors(added)
 	}
 }
 

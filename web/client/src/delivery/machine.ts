@@ -174,7 +174,30 @@ export class DeliveryMachine {
     lane.splice(lane.findLastIndex(({ sequence }) => sequence <= entry.sequence) + 1, 0, entry);
     this.#entries.set(entry.id, entry);
     this.#schedule(entry, this.#nowMs);
-    if (entry.kind !== "other") this.#retryMs = 0;
+    if (entry.kind === "other") return;
+    this.#retryMs = 0;
+    this.#movePredecessors(entry);
+  }
+
+  /**
+   * Sends with urgent the earlier entries of its lane that another node, which has no credit, has yet to get into the
+   * mempool. That node holds them behind other traders' orders, because it does not know that an urgent one follows.
+   */
+  #movePredecessors(urgent: Entry): void {
+    const isBlocking = ({ kind, lane, sequence, wasAdmitted, failedNode }: Entry): boolean =>
+      kind === "other" &&
+      lane === urgent.lane &&
+      sequence < urgent.sequence &&
+      !wasAdmitted &&
+      failedNode !== this.node;
+    for (const link of this.#links) {
+      const moved = link.node === this.node ? [] : [...link.entries].filter(isBlocking);
+      if (moved.length === 0 || this.config.hasCredit(link.node)) continue;
+      for (const entry of this.#releaseEntries(link, moved)) {
+        entry.mayBeHeld = true;
+        this.#schedule(entry, this.#nowMs);
+      }
+    }
   }
 
   #applyTick(): void {

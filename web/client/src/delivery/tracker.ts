@@ -94,7 +94,8 @@ export class SubmissionTracker {
     private readonly options: TrackerOptions,
   ) {
     const retryDelayMs = options.firstDelayMs;
-    const hasCredit = (node: number): boolean => !this.#signing && this.#getLink(node).hasCredit();
+    const hasCredit = (node: number): boolean =>
+      !(this.#signing && node === this.machine.node) && this.#getLink(node).hasCredit();
     const getResponseMs = (node: number): number => this.#getLink(node).getResponseMs();
     const limits = {
       inclusionBlocksMax: INCLUSION_BLOCKS_MIN,
