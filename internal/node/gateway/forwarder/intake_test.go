@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,11 +27,16 @@ func (f *fixture) decodeOrders(count int) (transactions []*Transaction) {
 
 // enqueueEach passes each transaction to Enqueue in its own request, and returns the time until all have a receipt.
 func (f *fixture) enqueueEach(transactions []*Transaction) ([]Receipt, time.Duration) {
+	return f.enqueueFromClients(transactions, func(int) string { return "" })
+}
+
+// enqueueFromClients is enqueueEach with the client key of each index.
+func (f *fixture) enqueueFromClients(transactions []*Transaction, getClientKey func(index int) string) ([]Receipt, time.Duration) {
 	var calls sync.WaitGroup
 	receipts, startTime := make([]Receipt, len(transactions)), time.Now()
 	for index := range transactions {
 		calls.Add(1)
-		require.NoError(f.t, f.Enqueue(context.Background(), Request{Transactions: transactions[index : index+1]}, func(added []Receipt, _ error) {
+		require.NoError(f.t, f.Enqueue(context.Background(), Request{ClientKey: getClientKey(index), Transactions: transactions[index : index+1]}, func(added []Receipt, _ error) {
 			receipts[index] = added[0]
 			calls.Done()
 		}))
@@ -44,7 +50,8 @@ func TestVerificationWaitsOnlyAfterARecentOne(t *testing.T) {
 		transactions := f.decodeOrders(4 + runtime.GOMAXPROCS(0)*verificationBatchSize)
 		_, firstDelay := f.enqueueEach(transactions[:1])
 		_, secondDelay := f.enqueueEach(transactions[1:4])
-		_, backlogDelay := f.enqueueEach(transactions[4:])
+		// A single client would refill its one batch in a race with the verification.
+		_, backlogDelay := f.enqueueFromClients(transactions[4:], strconv.Itoa)
 		require.Equal(f.t, []time.Duration{0, standard.batchInterval, standard.batchInterval}, []time.Duration{firstDelay, secondDelay, backlogDelay})
 		require.Equal(f.t, -1, slices.IndexFunc(transactions, func(verified *Transaction) bool { return !verified.hasValidSignatures }))
 	})
