@@ -174,3 +174,5 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [trim-scan.md](trim-scan.md): finding the smallest orders in a compact array, with a radix sort
 - [ladder-batches.md](ladder-batches.md): checking and holding the funds of a ladder's side once
 - [route-isolation.md](route-isolation.md): what the costliest use of each route, topic and message costs another client, and the charge for records
+- [ledger-pacing.md](ledger-pacing.md): slowing orders by the ledger's delay, when it is the bottleneck
+- [first-calls.md](first-calls.md): the loops that kept gateways overloaded after a surge of first calls

@@ -14,4 +14,7 @@ A single-threaded epoll loop in C that writes fixed bytes took 0.9 s. So the bou
 
 **Cost:** None.
 
-**Tests:** `known26_slow_refusals.py`, an expected failure.
+**The best bound** is the number of waiting requests times the cost of one refusal. The script's 8,000 on a tenth of a core leave 12.5 µs for each, of which reading and writing the socket take 11.
+The clients now keep that number down: see [first-calls.md](../first-calls.md).
+
+**Tests:** `known26_slow_refusals.py`, an expected failure. `TestRefusalWaitsForNothingAndHasBoundedWork` holds the cost of one refusal.

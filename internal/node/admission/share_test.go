@@ -230,3 +230,26 @@ func TestBlockFillsByItsQuotesOrItsBytes(t *testing.T) {
 		require.Equal(t, expectedPercent, int(100*fill))
 	}
 }
+
+// A cancel follows the earlier ladders of its lane, so this is the best bound on its wait (STREAM-3).
+func TestSmallerShareDelaysACancelOnlyByWhatWasAlreadySent(t *testing.T) {
+	const blockBytes, shareDivisor, changeHeight = 300_000, 10, 50
+	// A connection that uses whole blocks has up to three of them pending.
+	const drainBlockCountMax, steadyBlockCountMax = 3 * shareDivisor, 3
+	window, mempoolBytes, inTransit := NewWindow(ledger.ProfileFast), 0, make([]int, 2)
+	window.blockWorkBytes = blockBytes
+	for height := range 200 {
+		shareBytes, waitBlockCountMax := blockBytes, steadyBlockCountMax
+		if height >= changeHeight {
+			shareBytes, waitBlockCountMax = blockBytes/shareDivisor, max(steadyBlockCountMax, changeHeight+drainBlockCountMax-height)
+		}
+		pendingBytes := mempoolBytes + inTransit[0] + inTransit[1]
+		includedBytes := min(mempoolBytes+inTransit[0], shareBytes)
+		mempoolBytes += inTransit[0] - includedBytes
+		window.RecordBlock(uint64(height), pendingBytes, mempoolBytes, float64(includedBytes)/float64(shareBytes))
+		inTransit = append(inTransit[1:], window.GetRoom(pendingBytes-includedBytes))
+		if waitBytes := mempoolBytes + inTransit[0] + inTransit[1]; waitBytes > waitBlockCountMax*shareBytes {
+			t.Fatalf("after block %d, a cancel follows %d bytes, expected at most %d shares of %d", height, waitBytes, waitBlockCountMax, shareBytes)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -137,6 +138,24 @@ func TestDelaySlowsCostlyReadsThenOrdersThenCancels(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A refusal waits only for those of the other connections, so its own work is the best bound on its time (KNOWN-26).
+func TestRefusalWaitsForNothingAndHasBoundedWork(t *testing.T) {
+	const allocationCountMax = 64 // It has 32.
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.exhaustBalance(admission.ClassOrder)
+		request := httptest.NewRequest(http.MethodGet, fmt.Sprintf("/v1/accounts/%s/preflight?market=KAL-COIN", buyer), nil)
+		startTime, statusCode := time.Now(), 0
+		allocationCount := testing.AllocsPerRun(50, func() {
+			response := httptest.NewRecorder()
+			n.server.serveRequest(response, request)
+			statusCode = response.Code
+		})
+		if duration := time.Since(startTime); statusCode == http.StatusOK || duration > 0 || allocationCount > allocationCountMax {
+			t.Errorf("status %d took %s and %.0f allocations, expected a refusal at once with at most %d", statusCode, duration, allocationCount, allocationCountMax)
+		}
+	})
 }
 
 func TestSilentLedgerLimitsOrdersButNoCancels(t *testing.T) {
