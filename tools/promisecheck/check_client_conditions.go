@@ -8,20 +8,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// clockErrorMsMax bounds the error of getStartUnixMs. An EVM block's timestamp is in whole seconds.
+// clockErrorMsMax bounds the difference between the wall clock, which a client reads, and the recorder's monotonic one.
 const clockErrorMsMax = 1000
-
-// getStartUnixMs returns the Unix time at which the recorder started, according to the block that reached it fastest.
-func (c *checker) getStartUnixMs() int64 {
-	if c.startUnixMs == 0 {
-		for _, published := range c.publications {
-			if !published.IsDisconnect && published.Height < uint64(len(c.blocks)) && c.blocks[published.Height] != nil && !c.isForked(published.Height) {
-				c.startUnixMs = max(c.startUnixMs, int64(c.blocks[published.Height].TimestampMs)-published.ReceivedMs)
-			}
-		}
-	}
-	return c.startUnixMs
-}
 
 // removeConditions returns the operations of final without the conditions that the client has attached to sent, and checks each of those.
 func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransaction, sent *request) []ledger.Operation {
@@ -36,7 +24,7 @@ func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransac
 			"operation %d of transaction %s names the exchange %x", index, id, conditions.ExchangeID)
 		r.require(conditions.PlacementDeadline.IsZero() || c.isDefaultDeadline(conditions.PlacementDeadline, sent),
 			"operation %d of transaction %s has the placement deadline %+v, but its call lasted from %d to %d",
-			index, id, conditions.PlacementDeadline, c.getStartUnixMs()+sent.StartMs, c.getStartUnixMs()+sent.EndMs)
+			index, id, conditions.PlacementDeadline, c.StartTimeMs+sent.StartMs, c.StartTimeMs+sent.EndMs)
 		r.require(!conditions.NeedsSwitch || c.hasRequestedSwitch(sent),
 			"operation %d of transaction %s needs a switch that its sender had not requested", index, id)
 		r.require(!conditions.NamesWallet || (c.EVM != nil && protocol.GetPayee(operation) != final.Sender),
@@ -50,7 +38,7 @@ func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransac
 // the profile's interval until a header has told it the ledger's, and none on an EVM chain.
 func (c *checker) isDefaultDeadline(deadline protocol.Deadline, sent *request) bool {
 	startMs := deadline.ComputeStartMs()
-	elapsedMs := int64(startMs) - c.getStartUnixMs()
+	elapsedMs := int64(startMs) - c.StartTimeMs
 	return sent.StartMs-clockErrorMsMax <= elapsedMs && elapsedMs <= sent.EndMs+clockErrorMsMax &&
 		slices.ContainsFunc([]uint64{0, c.Genesis.Profile().IntervalMs(), uint64(c.BlockIntervalMs)}, func(intervalMs uint64) bool {
 			return deadline == protocol.NewPlacementDeadline(startMs, intervalMs)

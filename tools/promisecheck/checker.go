@@ -100,8 +100,6 @@ type checker struct {
 	departures map[ledger.Address]departure
 	// activationHeights has the first block of each rules version that the chain reached or skipped.
 	activationHeights map[uint64]uint64
-	// startUnixMs caches getStartUnixMs.
-	startUnixMs int64
 	// switchRequestTimesMs has the start of each sender's first call that sets the dead-man switch. hasRequestedSwitch fills it.
 	switchRequestTimesMs map[ledger.Address]int64
 }

@@ -121,7 +121,8 @@ func TestRequestMatchesItsTransactionWithTheClientsConditions(t *testing.T) {
 		for _, sent := range checked.requests {
 			sent.StartMs, sent.EndMs = 0, 10
 		}
-		c, r := &checker{record: checked, finalChain: indexChain(checked), startUnixMs: startUnixMs}, &result{evidence: map[string]int{}}
+		checked.StartTimeMs = startUnixMs
+		c, r := &checker{record: checked, finalChain: indexChain(checked)}, &result{evidence: map[string]int{}}
 		for _, final := range c.transactions {
 			final.Operations = conditions.Attach(final.Operations)
 		}

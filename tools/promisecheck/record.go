@@ -87,6 +87,8 @@ type trailer struct {
 	Authority       *ledger.Authority `json:"authority"`
 	Forks           []ledgerapi.Fork  `json:"forks"`
 	BlockIntervalMs int64             `json:"block_interval_ms,omitempty"`
+	// StartTimeMs is the Unix time from which the record's other times count. A record before rules version 6 lacks it.
+	StartTimeMs int64 `json:"start_time_ms,omitempty"`
 	// ReplicaHashes holds each replica's hash of the last final block, or zero if it served none.
 	ReplicaHashes []ledger.Hash `json:"replica_hashes,omitempty"`
 	// EVM is what the EVM endpoint served. It is nil on the simulated ledger.

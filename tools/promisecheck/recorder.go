@@ -212,7 +212,7 @@ func (r *recorder) writeTrailer(ctx context.Context, lastHeight uint64) error {
 	if err != nil {
 		return err
 	}
-	last := &trailer{Version: recordFormatVersion, Genesis: r.genesis, Authority: custody.Authority}
+	last := &trailer{Version: recordFormatVersion, Genesis: r.genesis, Authority: custody.Authority, StartTimeMs: r.startTime.UnixMilli()}
 	last.BlockIntervalMs, last.TimerDelaysMs = r.blockInterval.Milliseconds(), r.timerDelaysMs
 	last.ReplicaHashes = r.fetchReplicaHashes(ctx, lastHeight)
 	if r.evm != nil {
