@@ -64,7 +64,7 @@ type Account struct {
 	Sequences [LaneCount]uint64 `json:"sequences"`
 	// PendingSequences is Sequences advanced past consecutive transactions in the mempool.
 	PendingSequences [LaneCount]uint64 `json:"pending_sequences"`
-	// AcceptedSequence is set for custody on an EVM chain. It also counts the batches in EVM blocks that have no derived block yet.
+	// AcceptedSequence is set for custody while an EVM chain's finality lags. It also counts the batches in EVM blocks that have no derived block yet.
 	AcceptedSequence uint64 `json:"accepted_sequence,omitempty"`
 	AuthorityVersion uint64 `json:"authority_version"`
 	// Authority is nil while the key that the address derives from controls the account.

@@ -23,6 +23,9 @@ A refused deposit is safe to repeat, while one that is sent into an unreported s
 
 **A failed attempt:** The first fix was the third rule. It weakened O12 in the worst case, in which no signer can post.
 
-**What remains:** The exemption for a batch that the contract has accepted still comes from each node's own endpoint.
+**A second cause:** A batch that the contract has accepted is no stall, and each node learns that from its own endpoint. In a run of the promise check on geth, three nodes that had been paused said `paying` at the last block of a stall.
+A deriver now reports accepted batches only while finality holds back a height, the case for which the exemption exists. Deciding that from the heartbeats' lag was tried and dropped: they show a new lag no sooner than the batch does.
 
-**Test:** `TestTwoMissedBlocksAreAStallOnEveryNode` requires equal answers for every arrival time, with and without the orphan and a post.
+**What remains:** While finality lags, the exemption still depends on when a node asks.
+
+**Test:** `TestTwoMissedBlocksAreAStallOnEveryNode` requires equal answers for every arrival time, with and without the orphan and a post. `TestDeriverReportsNoAcceptedBatchWhileFinalityIsPrompt` covers the second cause.

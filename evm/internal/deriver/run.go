@@ -87,9 +87,24 @@ func Run(ctx context.Context, options Options) (err error) {
 			}
 		}, "newPendingTransactions", true)
 	})
-	routes := newRoutes(server.NewHandler(chain, endpoint, mempool), chainFollower.CheckCurrent, chainFollower.CheckRecent)
+	routes := newRoutes(server.NewHandler(chain, endpoint, servedMempool{mempool, chainFollower}), chainFollower.CheckCurrent, chainFollower.CheckRecent)
 	routes.Handle("GET /metrics", newMetricsHandler(chain, endpoint, files, options.Fees))
 	return httpserve.Serve(ctx, options.Listener, routes)
+}
+
+// servedMempool is the server.Mempool of a deriver.
+type servedMempool struct {
+	*relay.Relay
+	follower *follower.Follower
+}
+
+// GetAcceptedSequence returns 0 unless finality lags. The next derived block then shows each accepted batch, and nodes that learned of
+// it earlier would disagree with the others about a stall.
+func (m servedMempool) GetAcceptedSequence() uint64 {
+	if !m.follower.IsFinalityLagging() {
+		return 0
+	}
+	return m.Relay.GetAcceptedSequence()
 }
 
 // newRoutes returns ledgerAPI with the answer 503 while checkCurrent fails, because a node takes the derived head for the

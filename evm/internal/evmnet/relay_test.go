@@ -18,6 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -42,6 +43,23 @@ func TestLaggingFinalityIsNoStall(t *testing.T) {
 		}
 	}
 	t.Fatal("the node has reported a stall whenever a batch waited for finality")
+}
+
+// Nodes would learn of an accepted batch at different times, and so disagree about a stall.
+func TestDeriverReportsNoAcceptedBatchWhileFinalityIsPrompt(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, t.TempDir())
+	n.depositUSD(10 * usd)
+	deriver := require.Value(ledgerhttp.NewClient(n.Derivers[0].URL))
+	for index := range uint64(2) {
+		n.sendOperation(n.user, protocol.Withdraw{Asset: usdAsset, Amount: usd, To: ledger.Address(n.user.Address)})
+		var custody ledger.Account
+		n.stepUntil("another batch is derived", func() bool {
+			custody, _ = deriver.GetAccount(t.Context(), n.Genesis.Custody.Address) // A deriver refuses it while it catches up.
+			return custody.Sequences[protocol.LaneTransfer] > index
+		})
+		require.Equal(t, 0, custody.AcceptedSequence)
+	}
 }
 
 func TestDeriverExportsTheMetricsOfItsAlerts(t *testing.T) {

@@ -49,7 +49,7 @@ const DefaultBlockAgeMax = 20 * time.Second
 // is faulty, or an earlier one was and the store must be deleted.
 var ErrFinalConflict = errors.New("the endpoint's chain conflicts with a final block of the store")
 
-// Follower is the only writer of its store. Only CheckCurrent and CheckRecent are thread-safe.
+// Follower is the only writer of its store. Only CheckCurrent, CheckRecent and IsFinalityLagging are thread-safe.
 type Follower struct {
 	// BlockAgeMax is the age of the endpoint's latest block from which the store is not current. 0 suits a chain that produces
 	// blocks on demand.
@@ -123,6 +123,12 @@ func (f *Follower) CheckRecent(now time.Time) error {
 		return errors.New("the deriver's last request to its EVM endpoint has failed, or has had no answer")
 	}
 	return f.CheckCurrent(now)
+}
+
+// IsFinalityLagging reports whether the chain has a complete height that its finality keeps out of the store.
+func (f *Follower) IsFinalityLagging() bool {
+	last := f.progress.Load()
+	return last != nil && last.finalityDelay > 0
 }
 
 func convertTimestamp(header *types.Header) time.Time {
