@@ -62,9 +62,13 @@ func NewEncoder(
 
 // PrepareBlock computes the shards of a block that is being committed, so that they can leave with the commit.
 func (e *Encoder) PrepareBlock(block *ledgersim.Block) {
-	encodings := e.GetEncodings(block, false)
-	encodings.getRegionalShards()
-	encodings.GetShards()
+	e.PrepareRegionalShards(block)
+	e.GetEncodings(block, false).GetShards()
+}
+
+// PrepareRegionalShards is the part of PrepareBlock that needs no stored parent.
+func (e *Encoder) PrepareRegionalShards(block *ledgersim.Block) {
+	e.GetEncodings(block, false).getRegionalShards()
 }
 
 // GetEncodings returns the cached wire forms of block. isOld selects the cache of final blocks.

@@ -41,6 +41,9 @@ type Config struct {
 	IsFirstStart bool
 	// ObjectionWindow and HeadAgeMax are as in consensus.Config.
 	ObjectionWindow, HeadAgeMax time.Duration
+	// PrepareCommand, unless nil, runs on its own goroutine when a large command has arrived, which may never be committed.
+	// It must not block, or modify command.
+	PrepareCommand func(command []byte)
 	// IsFast is as in consensus.Config.
 	IsFast bool
 	// Egress learns the state of the network link from the pings to the other replicas.
@@ -112,7 +115,7 @@ func Open(config Config) (*Group, error) {
 		}
 	}
 	g.receiver = newReceiver(g.links, g.inbox)
-	g.receiver.differences = g.Peers.Differences
+	g.receiver.differences, g.receiver.prepareCommand = g.Peers.Differences, g.PrepareCommand
 	g.receiver.keepalives = g.keepalives
 	err = g.openStorage()
 	if err == nil && !g.isSingle() {

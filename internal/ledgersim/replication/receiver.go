@@ -22,6 +22,8 @@ type receiver struct {
 	links             []*link
 	inbox, keepalives chan<- *raftpb.Message
 	differences       DifferenceCodec
+	// prepareCommand is Config.PrepareCommand.
+	prepareCommand func(command []byte)
 
 	mutex    sync.Mutex
 	payloads *simplelru.LRU[payloadID, *payloadAssembly]
@@ -181,7 +183,9 @@ func (r *receiver) deliverMessages() error {
 				if carried.rebuildEntries(r.differences, payload) != nil {
 					continue
 				}
-				first.Entries = payload.Entries
+				if first.Entries = payload.Entries; r.prepareCommand != nil && len(first.Entries) > 0 {
+					go r.prepareCommand(first.Entries[0].Data)
+				}
 			}
 			carried.recordEntries(first.Entries)
 			r.carried[connection] = carried

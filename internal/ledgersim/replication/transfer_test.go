@@ -112,3 +112,19 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestFollowerPreparesALargeCommandBeforeItsCommit(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
+		follower, command := followers[0].group, bytes.Repeat([]byte{1}, transferBytesMin)
+		appliedIndex, isPrepared := follower.GetAppliedIndex(), make(chan bool, 1)
+		follower.receiver.mutex.Lock()
+		follower.receiver.prepareCommand = func(prepared []byte) {
+			isPrepared <- bytes.Equal(command, prepared) && follower.GetAppliedIndex() == appliedIndex
+		}
+		follower.receiver.mutex.Unlock()
+		require.NoError(t, leader.commitCommand(leadership, command))
+		require.NoError(t, follower.WaitUntilApplied(t.Context(), leader.group.GetAppliedIndex()))
+		require.Equal(t, true, len(isPrepared) == 1 && <-isPrepared)
+	})
+}

@@ -147,7 +147,8 @@ func (r *replica) openGroup() error {
 	r.peers.Differences = forkDifferences{}
 	r.group, err = replication.Open(replication.Config{
 		Directory: r.directory.JoinPath(datadir.RaftDirectoryName), Peers: r.peers, StateMachine: stateMachine{r},
-		Watermarks: watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax,
+		PrepareCommand: stateMachine{r}.prepareCommand,
+		Watermarks:     watermark, IsFirstStart: isFirstStart, ObjectionWindow: objectionWindow, HeadAgeMax: headAgeMax,
 		IsFast: r.genesis.Profile == ledger.ProfileFast, FileSystem: r.config.FileSystem, Disk: r.disk,
 		Egress: r.egress, SaturationBytesPerSecond: saturationShare * r.config.computePacingRateMin(), Logger: r.config.Logger,
 	})

@@ -59,6 +59,18 @@ func (m stateMachine) ApplyCommand(position store.Position, encoded []byte) erro
 	})
 }
 
+// prepareCommand encodes the next block for the signers while the replica syncs it and waits for a majority. Nothing is sent.
+func (m stateMachine) prepareCommand(encoded []byte) {
+	decoded, err := decodeCommand(encoded)
+	if err != nil || len(decoded.Branch) != 1 {
+		return // ApplyCommand reports the error.
+	}
+	block, err := ledgersim.WrapBlock(m.genesis.ChainID, decoded.Branch[0])
+	if err == nil && block.Parent == m.feed.GetStreamTips()[0].GetHead().Hash {
+		m.encoder.PrepareRegionalShards(block)
+	}
+}
+
 // replayCommand brings the ledger in memory to where the command's proposer had it.
 func (m stateMachine) replayCommand(replayed command) (update store.Update, err error) {
 	update.Fork = replayed.Fork
