@@ -116,5 +116,6 @@ With 200 markets, the final sort would also have had 400 times the excess.
 | **A sample gives a threshold, and one parallel scan collects the orders below it** | Built, with the same results. `BenchmarkSelectSmallestOfAMillionOrders` takes 7 ms for 500 or 5,000 orders and 15 ms for 100,000, on a busy machine. |
 
 The scan reads 104 MB, so it is within about twice the memory's limit. Whoever places small orders in the sampled slots causes up to three more scans, and large ones there cause one sort of the book.
+[trim-scan.md](trim-scan.md) continues this.
 
 **That change made nodes diverge.** It added a count of each side's orders, and undoing a partial fill raised that count. Its own test had no fork. An independent test found it, and so did seeds 13 and 32 of the simulation.

@@ -1,6 +1,46 @@
 # Sustained blocks
 
-One block may take a second, but a node's lag grows if the mean of consecutive blocks exceeds the interval. `BenchmarkSustainedBlocks` times mixes of full blocks on 3 million accounts,
-a million orders and 200 markets.
+## Problem
 
-    go test ./internal/core/replay -run '^$' -bench Sustained -benchtime 1x [-search-count 40 -search-seed 1]
+On the reference machines a block of the peak took a signer 57 ms, and 400,000 quotes a second took 129 ms. And although one block may take a second,
+a node's lag grows if the mean of consecutive blocks exceeds the interval of 250 ms. No benchmark measured that mean.
+
+    go test ./internal/core/replay -run '^$' -bench Sustained -benchtime 1x -sustained-blocks 20
+
+The state has 3 million accounts, a million orders and 200 markets. A block's time runs from its verified form to the state hash and a signer's price feed.
+`peak` and `quotes` imitate the trader benchmark, and every other mix fills each block. Each mix starts from the state that the previous one left.
+
+## What each change gains
+
+Mean ms a block on four cores of a quiet 32-core AMD EPYC machine, in three runs. Five such processes ran at once. The first four rows alternated with the other three.
+Every build with rules version 6 ended each mix at the same state hash.
+
+| Build, each with the changes above it | `peak` | `quotes` | `many_makers` | `dust` | `listed` | `short_ladders` |
+|---|---|---|---|---|---|---|
+| 699c950e | 80, 50, 57 | 146, 119, 113 | 195, 158, 162 | 315, 295, 296 | 491, 489, 468 | 352, 340, 332 |
+| Rules version 6 and the fix of LIMIT-1 | 69, 55, 57 | 146, 121, 118 | 198, 164, 182 | 270, 236, 238 | 372, 323, 309 | 300, 298, 298 |
+| [Trimming from a compact array](trim-scan.md) | 62, 48, 47 | 153, 115, 110 | 198, 174, 183 | 250, 192, 188 | 307, 272, 282 | 269, 297, 257 |
+| [A ladder's side at once](ladder-batches.md) | 52, 45, 51 | 116, 83, 100 | 154, 123, 129 | 180, 164, 165 | 289, 249, 245 | 276, 254, 243 |
+| [The price feed's sums by page](bugs/CORE-90-dust-levels.md) | 31, 30, 37 | 84, 88, 93 | 131, 125, 143 | 177, 178, 191 | 231, 237, 256 | 248, 262, 252 |
+| The recent account list, and a tighter scan | 30, 26, 28 | 71, 76, 83 | 118, 118, 129 | 162, 173, 165 | 250, 240, 224 | 242, 254, 244 |
+| **Levels updated on every core, and prefetches for short ladders** | **29, 27, 28** | **79, 75, 82** | 127, 125, 127 | 172, 158, 159 | 204, 201, 199 | 236, 237, 223 |
+
+The slowest of the peak's 20 blocks fell from 66 to 92 ms to 34 to 37.
+
+| Build | `fills` | `stops` | `swaps` | `due_stops` | `priority_cache` | `displacement` |
+|---|---|---|---|---|---|---|
+| Rules version 6 and the fix of LIMIT-1 | 346, 280, 285 | 267, 240, 233 | 278, 263, 236 | 155, 143, 137 | 236, 228, 235 | 210, 217, 218 |
+| All changes | **263**, 249, **262** | 180, 185, 198 | 216, 228, 249 | 127, 119, 137 | 183, 178, 183 | 191, 193, 192 |
+
+## Wrong guesses
+
+- We suspected rules version 6. It costs nothing measurable.
+- We took the price feed's scan of dust for an attack only. It was the peak's largest gain: a side that lacks the required depth is read to its end, and the idle asks lie there.
+  A live signer runs the feed after its signature exchange, so that part delays a payout only when the next block is already waiting.
+- On the development machine single blocks took up to a second. Those were first touches of fresh memory, not the replay.
+
+## What stands in the way
+
+A replaced quote still costs about 0.6 µs on one core. No line has over 5% of that profile, and each ladder reads what the previous one wrote, so other cores cannot take a part.
+`fills` closes or trades 266,000 orders of scattered accounts in each block, and **its mean is at the interval**. So a filler can still make the lag of such a machine grow slowly, and that of a slower one quickly.
+The sure remedy is a lower cap on a block's weight, but 400,000 quotes a second need three quarters of the present one.
