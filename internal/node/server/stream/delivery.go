@@ -57,7 +57,23 @@ func (h *Hub) releaseHeldSubscribers() {
 	for _, s := range h.held {
 		h.scheduleDelivery(s)
 	}
+	if len(h.held) > 0 {
+		h.deferLargeDeliveries()
+	}
 	h.held = nil
+}
+
+// deferLargeDeliveries moves the scheduled subscribers whose next write has a large update behind the others.
+func (h *Hub) deferLargeDeliveries() {
+	var deferred []*subscriber
+	h.scheduled = slices.DeleteFunc(h.scheduled, func(s *subscriber) bool {
+		isLarge := len(s.queue) > 0 && s.queue[0].update != nil && s.queue[0].update.isLarge()
+		if isLarge {
+			deferred = append(deferred, s)
+		}
+		return isLarge
+	})
+	h.scheduled = append(h.scheduled, deferred...)
 }
 
 func (h *Hub) scheduleDelivery(s *subscriber) {

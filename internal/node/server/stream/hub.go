@@ -179,6 +179,7 @@ func (h *Hub) PublishRecords(records *history.Records, visitParties PartyVisitor
 			h.broadcastProgress(channel, head.getRef())
 		}
 	}
+	h.deferLargeDeliveries()
 	h.sharedValuesOutdated.Send()
 	close(h.advanced)
 	h.advanced = make(chan struct{})

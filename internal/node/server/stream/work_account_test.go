@@ -91,3 +91,21 @@ func TestLargeUpdateYieldsToTheFeedBetweenItsParts(t *testing.T) {
 		require.Equal(t, len(records.Orders), int(orderCount))
 	})
 }
+
+func TestSmallUpdatesAreWrittenBeforeLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ownerCount = 20
+		hub := newTestHub()
+		other := newTestClient(t, hub).subscribeTo("blocks", "")
+		records := newLargeRecords(ledger.Address{}, 0)
+		for index := range byte(ownerCount) {
+			owner := ledger.Address{1 + index}
+			newTestClient(t, hub).subscribeTo(api.TopicAccountPrefix+owner.String(), "")
+			records.Orders = append(records.Orders, newLargeRecords(owner, recordsPerPart+1).Orders...)
+		}
+		synctest.Wait()
+		hub.scheduled = []*subscriber{{}} // It stands for a delivery that has yet to start, so no other does.
+		hub.PublishRecords(records, nil, hub.indexed)
+		require.Equal(t, []any{2 + ownerCount, true}, []any{len(hub.scheduled), hub.scheduled[1] == other.subscriber})
+	})
+}
