@@ -29,7 +29,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [full-load.md](full-load.md): full blocks and 40,000 real clients on 100 machines
 - [time-breakdown.md](time-breakdown.md): where the time goes in the fast profile on 125 machines, and the hard cases
 - [restart.md](restart.md): restarting a slow signer
-- [backpressure.md](backpressure.md): admitting fewer orders while signers lag
+- [backpressure.md](backpressure.md): admitting fewer orders while signers lag, and what deferred work costs a starved signer
 - [load-shedding.md](load-shedding.md): putting settlement first on a starved node
 - [block-distribution.md](block-distribution.md): whole blocks, a tree and erasure-coded shards
 - [peer-transport.md](peer-transport.md): connections to peers and to the ledger
@@ -41,7 +41,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [regional-shards.md](regional-shards.md): passing a block on within a region
 - [link-failover.md](link-failover.md): leaving a silent replica or gateway at 250 ms
 - [batched-reads.md](batched-reads.md): waking the trader streams' readers together, and the roofline of a call
-- [slow-gateways.md](slow-gateways.md): the loops that collapsed gateways with thousands of streams, and the cost of a call
+- [slow-gateways.md](slow-gateways.md): the loops that collapsed gateways with thousands of streams, the cost of a call, and leaving a slow gateway early
 - [fast-promises.md](fast-promises.md): five promises that the fast profile seemed to weaken
 - [saved-heads.md](saved-heads.md): when a node writes and syncs its newest headers
 

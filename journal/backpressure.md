@@ -59,3 +59,38 @@ Their lag fell from 3.4 to 1.1 s, and then rose to 11 s although the blocks kept
 1.5 GB heap is the suspect. Under such a quota, one second of any other work costs 8 s, which no smaller block can win back. A signer that stays starved for a while after it has caught up is the next thing to try.
 
 I had blamed the crash's tail on the links and on slow machines. The sizes of the blocks showed the cause: they shrank by a quarter after each fork, and then grew beyond the load.
+
+## Deferred work, and the second lag
+
+The local runs use `kaldera bench traders --profile fast --gateway-count 4 --regions --signers 7 --traders 6000 --traders-per-connection 4 --rate 10000 --maker-rate 50000 --idle-orders 300000 --duration 35s --fault starve-signers --fault-at 2s`
+on 16 cores of a busy virtual machine. The first had a withdrawal p99 of 11.1 s, as on separate machines. Profiles and block logs of a starved signer showed that **work which waits at the gate is not free**:
+
+| Cause | Evidence | Change | Withdrawal p99, one run each |
+|---|---|---|---|
+| A snapshot whose encoding waits copies all that later blocks overwrite. A block counts as small by its operations, of which a ladder is one, and the backpressure makes every block small. | 22% of one profile; up to 1.5 s between two blocks | A starved node abandons a capture after about one block of the peak. | |
+| The blocks for the API waited in the gateway's queue, which holds 8 times the history's, although no client used the gateway. | The live heap grew from 115 to 237 MB. | An inactive gateway passes them on. | |
+| The history's backfill loads a second state, which cannot pause, as soon as the node has caught up. | The fifth table of time-breakdown.md | It waits 2 s for each block of the starved backlog, up to 30 s. | 5.7 s with these three |
+| Waiting blocks make each further one take new memory. | The kernel's zeroing of new huge pages was 43% of the profile, and 12% afterwards. | A starved signer that is behind keeps an eighth of the history's queue. | 6.8 s, with the generator as a limit |
+
+I had suspected the collector. A collection of a 450 MB heap takes about 10 ms of processor time. With a million accounts, 900,000 orders and 4 signers, the p99 was 2.6 s.
+One further run had `GOGC=100` and 9.7 s: its heap grew by half after a collection, and blocks then took up to 1.9 s. So a starved signer still suffers whenever it must touch new memory on such a machine.
+Collecting early instead was not built, because a large heap that has just started would collect all the time.
+
+**On a quiet 32-core machine those changes made it worse.** That machine keeps its memory, and the old code met the target there. With 12 signers, `--traders 8000 --rate 15000 --maker-rate 71000`, alternately:
+
+| | Withdrawal p99, s | Payouts in 1 block |
+|---|---|---|
+| Before | 2.81, 2.43, 2.63 | 38%, 26%, 36% |
+| Without the costs above | 3.34, 3.33, 3.94 | 49%, 46%, 44% |
+
+A local log showed a second lag. The signers caught up, the limit rose by 7.5% a block, and the waiting orders used all of it. It had passed the original load by the time four blocks were missed.
+While signers catch up, they replay exactly what was admitted, so the mean rate of the late blocks estimates their capacity. The limit now rises a third as fast from there to 1.75 times it.
+In the model of `TestLaterLagsAreShortAlthoughTheLimitActsLate`, later lags fell from 19 to 21 blocks to 10, and a fifth more orders were admitted.
+
+On separate machines, one run before that last change had a withdrawal p99 of 3.7 to 4.98 s by region. Deposit p99 was 6 to 14 s at a median of 0.5 s: a deposit needs credit, and keeps its position behind its trader's waiting orders.
+
+## Forks alone
+
+Not counting a fork's own blocks was not enough. In the model of `TestForksAloneStartNoLimit`, signers that need 60% of an interval, with forks in 5% of the blocks, started the limit after 58 blocks.
+Each orphaned block now excuses 1.25 missed ones, up to 6, and that allowance falls by a quarter of a block in each block. None of four such loads starts the limit in 50,000 blocks, and starved signers still do within 20.
+The price is that a real lag just after a fork is limited up to 1.5 s later.

@@ -127,3 +127,38 @@ was refused as final. That held on a signer, a restarted gateway, and a gateway 
 
 `kaldera bench traders --profile fast --signers 3 --gateway-count 3 --traders 200 --rate 150 --fork-probability 0.1` had no violation and no failed call with `kill-gateway`, `pause-gateway` or `kill-leader`.
 Neither had 600 traders with a gateway paused during a burst of 5,000 calls a second. The slowest cancel then took 5.1 s, with the generator as a limit, and p99 was back at 0.34 s within 6 s of the burst's end.
+
+## Leaving a slow gateway early
+
+On separate machines, one gateway at 40% of the others' speed decided its region's p99. Most of 100,000 traders call about once a minute, so a client's own calls cannot tell it in time. [The trader stream](../docs/trader-stream.md#slow-nodes) has the result.
+
+| Option | Judgement |
+|---|---|
+| Call a stream stale sooner | That was the first loop above: every trader moves and repeats its transactions when all gateways are late. |
+| Send a late call to a second node too | Not built. A cold connection takes longer than the target allows, and each fork would double the load. |
+| Race the nodes for one block | Not built. It shows the median, about 20 ms here, and misses the stalls that decide a p99. |
+| Every client of a slow node compares | Not built. At the peak every gateway is slow, which computes to 3,300 requests a second on each. |
+| **The node asks a few clients, and more as those leave** | Chosen. Equal nodes cause 40 comparisons a second each. Only later calls move, so nothing is repeated. |
+
+A node's claim of being slow can only send its own traders away. Another node's claim matters only to a client that has such a cause, and only signed headers show that a node lags.
+A node that falsely claims to be current and punctual, and answers at once, keeps its traders until a transaction misses its blocks, as before. An EVM chain has no signed headers, so only delays and round trips count there.
+
+The local runs use `kaldera bench traders --profile fast --gateway-count 4 --regions --signers 4 --idle-orders 100000 --withdrawal-rate 200 --fault slow-gateway --fault-at 0s` on 16 cores of a busy virtual machine.
+Each region has one gateway, so every move costs at least 70 ms of round trip.
+
+| Rule for another node | Load | Result, one run each |
+|---|---|---|
+| Its round trip, 1.5 times its delay and 30 ms are less | 12,000 traders, 25,000 operations a second | **A herd.** The host delayed every gateway by 0.4 to 1.4 s, in turn. Traders moved 13,700 times, and one gateway had 6,600. Withdrawal p99 was 2.7 s. |
+| The same with twice its delay, which must be under an interval | The same, with `GOGC=100` | The slow gateway's delay was 108 ms, against 44. Nobody moved, rightly: withdrawal p99 was 0.69 s in its region. |
+| | 8,000 traders, 59,000 operations a second | **Too late.** At 200 ms against 65, traders stayed until a stall had taken its region's p99 to 1.29 s. |
+| **Its round trip, delay and 30 ms are less, and so is twice its delay, which must be under an interval** | The same | 89% of the slow gateway's traders left within 6 s of its delay's rise. The host stalled the others too, and 1,240 moves were between them or back. |
+
+With the last rule and load, one pair of runs had 0.83 s in the slow gateway's region without moves, and **4.87 s** with them. The second stalled from its first 3 s on, and the p99 of all calls was 0.6 s from the ninth second.
+The host's stalls exceed the effect, so this machine shows that traders move, and no gain.
+
+On separate machines, one run at the ordinary load with a slowed gateway in C had a withdrawal p99 of 0.80 s there. At the peak, one gateway in D applied blocks after 194 ms at the median and 424 ms at p99, against about 120 and 195 for its neighbours.
+Its requests for the status show that most of its traders compared, and it served a quarter fewer receipts than the others. D's withdrawal p99 was still 1.37 s, against 1.0 to 1.1 elsewhere. Each other gateway answered about 400 such requests a second.
+
+With a devnet, a TypeScript client left a node 3 s after that began to stop for a third of each second, and each of its 64 orders executed once.
+
+The first stalls come before the move, because a delay must recur in three periods of six blocks. A gateway whose stalls are rarer than three in 18 s keeps its traders.
