@@ -52,6 +52,7 @@ These had 3,000 to 10,000 calls a second.
 
 - **The paced queue's age as the delay of the existing controller** oscillated, with a queue of up to 3.5 s. Clients that wait for credit hide their demand, and then return together.
 - **An onset at the target delay** limited a healthy network after one stall of the host. It now needs twice that.
+- **The start of a load** still limited the most distant gateway for a second or two, probably because its replica opened connections to the leader. Three periods after an idle one, or after a new leader, now start no limit.
 - **Holding orders back for 2 s** gave cancels a p99 of 2.3 s in every region. A client without credit changes its node after 4 s, and its cancel then follows an order that waits elsewhere.
 - **A rate without a window** collapsed at the peak, in the first row above. The orders that had waited too long went out at once.
 - **Late blocks as the gateways' signal** were rejected by reasoning. A slow disk or a distant leader makes blocks late too, and fewer orders would not help.

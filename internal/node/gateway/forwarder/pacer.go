@@ -31,6 +31,8 @@ const (
 	severeDelayRatio   = 3
 	onsetPeriodCount   = 2
 	catchUpPeriodCount = 3
+	// After an idle period or a new leader, requests open connections on their way, so warmUpPeriodCount periods start no limit.
+	warmUpPeriodCount = 3
 	// The first limit is decreaseFactorMin times the answered rate, because the ledger has a backlog. Each later period with
 	// a delay lowers it by decreaseGain for each delayTarget of excess, but not below that, because a ledger with a backlog answers at its capacity.
 	decreaseFactorMin = 0.5
@@ -65,6 +67,8 @@ type pacer struct {
 
 	// congestedPeriodCount counts the latest periods in a row whose delay exceeded onsetDelayRatio times delayTarget.
 	congestedPeriodCount int
+	// busyPeriodCount counts the periods since the last that was idle, or since resetTime.
+	busyPeriodCount int
 	// congestionScore is 0 unless bytesPerSecond is in force. That rises by one part in congestionScore in a period without delay,
 	// so a limit that one pause has caused ends at once, and a lasting one changes in small steps.
 	congestionScore int
@@ -118,6 +122,7 @@ func (p *pacer) recordInputDelay(delay time.Duration) {
 // resetBaseline must follow each change of the path to the ledger's leader.
 func (p *pacer) resetBaseline(now time.Time) {
 	p.baselines, p.resetTime, p.roundTrips = [2]time.Duration{noBaseline, noBaseline}, now, p.roundTrips[:0]
+	p.busyPeriodCount = 0
 }
 
 // recordAnswer also ends the period if that is due, so a silent ledger changes nothing.
@@ -147,13 +152,22 @@ func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) 
 
 // updateLimit follows a period whose median round trip exceeded the baseline by delayRatio times delayTarget.
 func (p *pacer) updateLimit(delayRatio, sendRate float64, isCatchingUp bool) {
-	if p.congestedPeriodCount++; delayRatio <= onsetDelayRatio {
+	if p.busyPeriodCount++; sendRate < pacedBytesPerSecondMin && p.congestedPeriodCount == 0 {
+		p.busyPeriodCount = 0
+	}
+	if p.congestedPeriodCount++; delayRatio <= onsetDelayRatio || p.busyPeriodCount <= warmUpPeriodCount {
 		p.congestedPeriodCount = 0
 	}
 	p.probeRatio = 0
 	switch {
 	case !p.isLimiting():
-		if p.congestedPeriodCount >= catchUpPeriodCount || (!isCatchingUp && (p.congestedPeriodCount >= onsetPeriodCount || delayRatio > severeDelayRatio)) {
+		periodCountMin := onsetPeriodCount
+		if isCatchingUp {
+			periodCountMin = catchUpPeriodCount
+		} else if delayRatio > severeDelayRatio {
+			periodCountMin = 1
+		}
+		if p.congestedPeriodCount >= periodCountMin {
 			p.bytesPerSecond, p.congestionScore = decreaseFactorMin*p.answerRate, 1
 		}
 	case delayRatio > 1:

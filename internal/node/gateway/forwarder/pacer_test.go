@@ -105,6 +105,17 @@ func TestMoreDistantLeaderStartsNoLimit(t *testing.T) {
 	})
 }
 
+func TestNewConnectionsAfterAnIdlePeriodStartNoLimit(t *testing.T) {
+	runWithPacedLoad(t, func(l *pacedLoad) {
+		time.Sleep(time.Minute)
+		l.useLedger(func() { l.extraDelay = roundTrip })
+		l.offerOrders(3 * roundTrip)
+		l.useLedger(func() { l.extraDelay = 0 })
+		l.offerOrders(2 * time.Second)
+		require.Equal(l.t, 0, l.limitedCount)
+	})
+}
+
 func TestLongerRouteEndsItsLimit(t *testing.T) {
 	runWithPacedLoad(t, func(l *pacedLoad) {
 		l.useLedger(func() { l.extraDelay = roundTrip })
