@@ -14,7 +14,9 @@ import (
 type Book struct {
 	nodes dense.Array[node]
 	// sizes is indexed by slot, and can be shorter than nodes.
-	sizes     []Size
+	sizes []Size
+	// sizeMarks has one bit for each element of sizes.
+	sizeMarks []uint64
 	allocator slotAllocator
 	slotByID  dense.Index[orderKey]
 	levels    *levelTable
@@ -128,7 +130,7 @@ func (b *Book) Reduce(slot Slot, quantity uint64) {
 		b.levels.adjustQuantity(node.level, &node.Order, 0, quantity)
 	}
 	node.Remaining -= quantity
-	b.sizes[slot].Remaining = node.Remaining
+	b.setSize(slot, &node.Order)
 	b.updatePriorityCache(slot, &node.Order, node.Remaining)
 	b.tree.MarkDirty(int(slot))
 }

@@ -14,10 +14,17 @@ type Size struct {
 // ListSizes returns the Size of each slot, up to at least the last order. The caller must not modify it.
 func (b *Book) ListSizes() []Size { return b.sizes }
 
+// GetSizeMarks returns a bitmap with one bit for each element of ListSizes. The Book sets the bit of each order that it stores or
+// modifies, and never clears one. The caller may modify the bits while it has exclusive access.
+func (b *Book) GetSizeMarks() []uint64 { return b.sizeMarks }
+
 func (b *Book) setSize(slot Slot, order *Order) {
 	for len(b.sizes) <= int(slot) {
-		b.sizes = append(b.sizes, Size{})
+		if b.sizes = append(b.sizes, Size{}); len(b.sizes) > 64*len(b.sizeMarks) {
+			b.sizeMarks = append(b.sizeMarks, 0)
+		}
 	}
+	b.sizeMarks[slot/64] |= 1 << (slot % 64)
 	size := &b.sizes[slot]
 	size.HoldPrice, size.Remaining, size.Sequence, size.Market, size.Side = order.Price, order.Remaining, order.Sequence, order.Market, order.Side
 	if order.Side == protocol.Buy {

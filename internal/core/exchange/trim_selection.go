@@ -16,6 +16,8 @@ const (
 	trimSampleStride = 251
 	// trimSampleMargin and a quarter of the expected sample count exceed four standard deviations of that count.
 	trimSampleMargin = 24
+	// A scan marks the orders up to trimMarkMargin further ones of the sample, so that later blocks need no scan.
+	trimMarkMargin   = 128
 	trimSlotsPerTask = 1 << 15
 	trimRetryFactor  = 16
 )
@@ -38,8 +40,8 @@ func compareTrimCandidates(a, b trimCandidate) int {
 	return cmp.Compare(b.sequence, a.sequence)
 }
 
-// trimSelector finds the smallest orders of a book with one parallel scan (journal/trim-scan.md). A sample gives the size
-// up to which the scan collects orders. A misleading sample never changes the result, and costs time that is linear
+// trimSelector finds the smallest orders of a book without an index (journal/trim-scan.md). A sample gives the size
+// up to which it collects orders. A misleading sample never changes the result, and costs time that is linear
 // in the book. Traders choose the slots, so the sample comes from this process's private hash function.
 type trimSelector struct {
 	book *book.Book
@@ -47,6 +49,10 @@ type trimSelector struct {
 	markets []trimMarket
 	// salt differs from block to block, so that no trader can learn the sample from the time that blocks take.
 	salt uint64
+	// markFilters is State.markFilters.
+	markFilters *trimFilters
+	// scanCount is the number of scans of the whole book.
+	scanCount int
 }
 
 type trimMarket struct {
@@ -71,104 +77,116 @@ type trimLists [protocol.PrimaryAssetsMax][]dense.SortEntry
 
 // selectSmallest returns the count smallest closable orders in ascending order, or all of them if there are fewer.
 func (s *trimSelector) selectSmallest(count int) []book.Slot {
-	sample := s.listUpTo(noTrimThreshold, trimSampleStride)
+	sample := s.listSample()
 	for sampleCount := count*5/4/trimSampleStride + trimSampleMargin; ; sampleCount *= trimRetryFactor {
-		sampled, threshold := s.selectClosable(sample, trimSampleStride, sampleCount)
-		if len(sampled) < sampleCount {
-			threshold = noTrimThreshold
-		}
-		if selected, _ := s.selectClosable(s.listUpTo(threshold, 1), 1, count); len(selected) == count || threshold == noTrimThreshold {
+		threshold := s.findThreshold(sample, sampleCount)
+		candidates := s.listUpTo(threshold, func() trimCandidate { return s.findThreshold(sample, sampleCount+trimMarkMargin) })
+		if selected, _ := s.selectClosable(candidates, 1, count); len(selected) == count || threshold == noTrimThreshold {
 			return selected
 		}
 	}
 }
 
-// trimFilter compares the orders of one side with a threshold, without a division.
-type trimFilter struct {
-	priceMax, tieSequenceMin uint64
-	// An order does not exceed the threshold if its price times its remainder is below productEnds[1]. One that is older than
-	// tieSequenceMin must be below productEnds[0]. The zero value accepts no order.
-	productEnds [2]struct{ high, low uint64 }
+// findThreshold returns the last of the sampleCount smallest closable orders of sample, or noTrimThreshold if it has fewer.
+func (s *trimSelector) findThreshold(sample trimLists, sampleCount int) trimCandidate {
+	if sampled, last := s.selectClosable(sample, trimSampleStride, sampleCount); len(sampled) == sampleCount {
+		return last
+	}
+	return noTrimThreshold
 }
 
-func (m *trimMarket) newFilter(side protocol.Side, threshold trimCandidate) (filter trimFilter) {
-	if m.closableCounts[side] == 0 {
-		return filter
-	}
-	filter.priceMax = m.referencePrice
-	roundingAddend := uint64(0)
-	if side == protocol.Buy {
-		filter.priceMax, roundingAddend = math.MaxUint64, m.tokenScale-1
-	}
-	amountMax := protocol.MulDivFloor(threshold.coinAmount, m.bondPrice, threshold.bondPrice)
-	if compareFractions(amountMax, m.bondPrice, threshold.coinAmount, threshold.bondPrice) == 0 {
-		filter.tieSequenceMin = threshold.sequence
-	}
-	for index := range filter.productEnds {
-		if amountEnd := amountMax + uint64(index); amountEnd > protocol.AmountMax+1 { // The amounts of orders saturate below it.
-			filter.productEnds[index].high = math.MaxUint64
-		} else if amountEnd > 0 {
-			high, low := bits.Mul64(amountEnd, m.tokenScale)
-			low, borrow := bits.Sub64(low, roundingAddend, 0)
-			filter.productEnds[index].high, filter.productEnds[index].low = high-borrow, low
-		}
-	}
-	return filter
-}
-
-func (f *trimFilter) acceptsOrder(order *book.Size) bool {
-	_, isOlder := bits.Sub64(order.Sequence, f.tieSequenceMin, 0)
-	end := &f.productEnds[isOlder&1^1]
-	high, low := bits.Mul64(min(order.HoldPrice, f.priceMax), order.Remaining)
-	_, borrow := bits.Sub64(low, end.low, 0)
-	_, borrow = bits.Sub64(high, end.high, borrow)
-	return borrow != 0
-}
-
-// trimFilters is indexed by market and side, without a bounds check.
-type trimFilters [math.MaxUint8 + 1][2]trimFilter
-
-// findAccepted returns the first slot from first on whose order its filter accepts, or the length of sizes. It is a function
-// of its own so that the loop's variables stay in registers.
-func (f *trimFilters) findAccepted(sizes []book.Size, first int) int {
-	rest := sizes[first:]
-	for offset := range rest {
-		if order := &rest[offset]; f[order.Market][order.Side&1].acceptsOrder(order) && order.Remaining > 0 {
-			return first + offset
-		}
-	}
-	return len(sizes)
-}
-
-// listUpTo returns, sorted, the orders in one of each stride slots that do not exceed threshold and whose side can lose any.
-func (s *trimSelector) listUpTo(threshold trimCandidate, stride int) (lists trimLists) {
+func (s *trimSelector) newFilters(threshold trimCandidate) *trimFilters {
 	filters := new(trimFilters)
 	for market := range s.markets {
 		for side := range protocol.Sell + 1 {
 			filters[market][side] = s.markets[market].newFilter(side, threshold)
 		}
 	}
-	sizes := s.book.ListSizes()
-	visitCount := (len(sizes) + stride - 1) / stride
-	parts := make([]trimLists, visitCount/trimSlotsPerTask+1)
-	dense.ProcessInParallel(visitCount, trimSlotsPerTask, func(first, end int) {
-		part := &parts[first/trimSlotsPerTask]
-		collectRange := func(slot, slotEnd int) {
-			for slot = filters.findAccepted(sizes[:slotEnd], slot); slot < slotEnd; slot = filters.findAccepted(sizes[:slotEnd], slot+1) {
-				market := &s.markets[sizes[slot].Market]
-				entry := dense.AppendElement(&part[market.Coin])
-				entry.Major, entry.Minor, entry.Value = market.computeOrderSize(&sizes[slot]), ^sizes[slot].Sequence, uint32(slot)
+	return filters
+}
+
+func (s *trimSelector) addCandidate(lists *trimLists, order *book.Size, slot int) {
+	market := &s.markets[order.Market]
+	entry := dense.AppendElement(&lists[market.Coin])
+	entry.Major, entry.Minor, entry.Value = market.computeOrderSize(order), ^order.Sequence, uint32(slot)
+}
+
+// listSample returns, sorted, the orders in one of each trimSampleStride slots whose side can lose any.
+func (s *trimSelector) listSample() trimLists {
+	sizes, filters, parts := s.book.ListSizes(), s.newFilters(noTrimThreshold), make([]trimLists, 1)
+	getSlot := func(index int) int {
+		first := index * trimSampleStride
+		return first + int(dense.HashWords(s.salt, uint64(index)))%min(trimSampleStride, len(sizes)-first)
+	}
+	var queue dense.PrefetchQueue
+	queue.ProcessInStages(0, (len(sizes)+trimSampleStride-1)/trimSampleStride,
+		func(index int) { dense.Prefetch(&queue, &sizes[getSlot(index)]) },
+		func(index int) {
+			if slot := getSlot(index); filters.acceptsOrder(&sizes[slot]) {
+				s.addCandidate(&parts[0], &sizes[slot], slot)
+			}
+		})
+	return joinTrimLists(parts)
+}
+
+// extendMarks makes markFilters include filters. If they do not yet, it scans the book and marks the orders up to the result
+// of findMarkThreshold, which must be at least the threshold of filters. A side that can lose no order keeps its filter.
+func (s *trimSelector) extendMarks(filters *trimFilters, findMarkThreshold func() trimCandidate) {
+	isIncluded := true
+	for market := range s.markets {
+		for side := range protocol.Sell + 1 {
+			isIncluded = isIncluded && s.markFilters[market][side].includesFilter(&filters[market][side])
+		}
+	}
+	if isIncluded {
+		return
+	}
+	threshold := findMarkThreshold()
+	for market := range s.markets {
+		for side := range protocol.Sell + 1 {
+			if s.markets[market].closableCounts[side] > 0 {
+				s.markFilters[market][side] = s.markets[market].newFilter(side, threshold)
 			}
 		}
-		if stride == 1 {
-			collectRange(first, end)
-			return
-		}
-		for index := first; index < end; index++ {
-			slot := index*stride + int(dense.HashWords(s.salt, uint64(index)))%min(stride, len(sizes)-index*stride)
-			collectRange(slot, slot+1)
+	}
+	sizes, marks := s.book.ListSizes(), s.book.GetSizeMarks()
+	dense.ProcessInParallel(len(marks), trimSlotsPerTask/64, func(first, end int) {
+		for word := first; word < end; word++ {
+			marks[word] = s.markFilters.computeMarks(sizes[64*word : min(64*word+64, len(sizes))])
 		}
 	})
+	s.scanCount++
+}
+
+// listUpTo returns, sorted, the orders that do not exceed threshold and whose side can lose any. It visits only the marked
+// slots, and clears the marks that are no longer needed.
+func (s *trimSelector) listUpTo(threshold trimCandidate, findMarkThreshold func() trimCandidate) trimLists {
+	const wordsPerTask = trimSlotsPerTask / 64
+	sizes, marks, filters := s.book.ListSizes(), s.book.GetSizeMarks(), s.newFilters(threshold)
+	s.extendMarks(filters, findMarkThreshold)
+	parts := make([]trimLists, len(marks)/wordsPerTask+1)
+	dense.ProcessInParallel(len(marks), wordsPerTask, func(first, end int) {
+		const prefetchedWordCount = 4
+		for word := first; word < end; word++ {
+			if later := word + prefetchedWordCount; later < end {
+				for rest := marks[later]; rest != 0; rest &= rest - 1 {
+					dense.PrefetchNow(&sizes[64*later+bits.TrailingZeros64(rest)])
+				}
+			}
+			for rest := marks[word]; rest != 0; rest &= rest - 1 {
+				if slot := 64*word + bits.TrailingZeros64(rest); !s.markFilters.acceptsOrder(&sizes[slot]) {
+					marks[word] &^= rest & -rest
+				} else if filters.acceptsOrder(&sizes[slot]) {
+					s.addCandidate(&parts[first/wordsPerTask], &sizes[slot], slot)
+				}
+			}
+		}
+	})
+	return joinTrimLists(parts)
+}
+
+// joinTrimLists concatenates and sorts the lists of each coin.
+func joinTrimLists(parts []trimLists) (lists trimLists) {
 	var sortTasks []func()
 	entryCount := 0
 	for coin := range lists {

@@ -13,7 +13,7 @@ import (
 
 // newTrimSelector fills the slots from 1 with asks, in turn in each of marketCount markets. Each side may lose half of its orders.
 func newTrimSelector(orderCount, marketCount int, getQuantity func(slot int) uint64) *trimSelector {
-	selector := &trimSelector{book: book.New(marketCount)}
+	selector := &trimSelector{book: book.New(marketCount), markFilters: new(trimFilters)}
 	selector.book.StartUndoLog(new(book.UndoLog))
 	for slot := 1; slot <= orderCount; slot++ {
 		quantity := getQuantity(slot)
@@ -32,6 +32,67 @@ func newTrimSelector(orderCount, marketCount int, getQuantity func(slot int) uin
 	return selector
 }
 
+// sortClosableOrders has the result of selectSmallest for any count.
+func sortClosableOrders(selector *trimSelector) (closable []book.Slot) {
+	var sorted []book.Slot
+	candidates := make([]trimCandidate, selector.book.CountSlots())
+	for slot, order := range selector.book.All() {
+		market := &selector.markets[order.Market]
+		sorted = append(sorted, slot)
+		candidates[slot] = trimCandidate{min(order.Price, market.referencePrice) * order.Remaining / market.tokenScale, market.bondPrice, order.Sequence}
+	}
+	slices.SortFunc(sorted, func(a, b book.Slot) int { return compareTrimCandidates(candidates[a], candidates[b]) })
+	takenCounts := make([]int, len(selector.markets))
+	for _, slot := range sorted {
+		market := selector.book.Get(slot).Market
+		if takenCounts[market]++; takenCounts[market] <= selector.markets[market].closableCounts[protocol.Sell] {
+			closable = append(closable, slot)
+		}
+	}
+	return closable
+}
+
+func TestMarksSaveScansAndSurviveEveryChange(t *testing.T) {
+	t.Parallel()
+	const orderCount, marketCount, roundCount, closedCount = 50_000, 4, 40, 500
+	for _, changesTerms := range []bool{false, true} {
+		random, sequence := rand.New(rand.NewPCG(7, 8)), uint64(orderCount)
+		selector := newTrimSelector(orderCount, marketCount, func(int) uint64 { return 12 + random.Uint64N(3) })
+		var log book.UndoLog
+		for round := range uint64(roundCount) {
+			selector.salt = round
+			selector.book.StartUndoLog(&log)
+			switch index := random.IntN(marketCount); {
+			case !changesTerms:
+			case round%3 == 0:
+				selector.markets[index].referencePrice = []uint64{900, 1_000, 2_500}[random.IntN(3)]
+			case round%3 == 1:
+				selector.markets[index].bondPrice = 3 + random.Uint64N(3)
+				selector.markets[index^2].bondPrice = selector.markets[index].bondPrice // It has the same coin.
+			default:
+				selector.markets[index].closableCounts[protocol.Sell] = []int{0, 100, orderCount}[random.IntN(3)]
+			}
+			for range closedCount {
+				if slot := book.Slot(random.IntN(orderCount)); selector.book.Get(slot).Remaining > 3 && random.IntN(10) == 0 {
+					selector.book.Reduce(slot, 3)
+				}
+				sequence++
+				selector.book.Insert(&book.Order{
+					ID: sequence, Sequence: sequence, Market: protocol.MarketID(random.IntN(marketCount)), Side: protocol.Sell, Price: 2_000, Remaining: 11 + random.Uint64N(9),
+				})
+			}
+			selected, expected := selector.selectSmallest(closedCount), sortClosableOrders(selector)
+			require.Equal(t, expected[:min(closedCount, len(expected))], selected)
+			if selector.book.RemoveAll(selected); random.IntN(4) == 0 {
+				selector.book.Revert(&log, 0)
+			}
+		}
+		if !changesTerms && selector.scanCount > roundCount/8 {
+			t.Errorf("%d of %d selections scanned the book", selector.scanCount, roundCount)
+		}
+	}
+}
+
 func TestSelectionOfTheSmallestOrdersDoesNotDependOnTheSample(t *testing.T) {
 	t.Parallel()
 	const orderCount, marketCount = 2*trimSlotsPerTask + 100, 4
@@ -44,22 +105,7 @@ func TestSelectionOfTheSmallestOrdersDoesNotDependOnTheSample(t *testing.T) {
 		"small_protected_market": func(slot int) uint64 { return 1 + 100*uint64(slot%marketCount) + random.Uint64N(50) },
 	} {
 		selector := newTrimSelector(orderCount, marketCount, getQuantity)
-		var sorted, expected []book.Slot
-		for slot := range selector.book.All() {
-			sorted = append(sorted, slot)
-		}
-		describeSlot := func(slot book.Slot) trimCandidate {
-			order := selector.book.Get(slot)
-			return trimCandidate{order.Remaining, selector.markets[order.Market].bondPrice, order.Sequence}
-		}
-		slices.SortFunc(sorted, func(a, b book.Slot) int { return compareTrimCandidates(describeSlot(a), describeSlot(b)) })
-		var takenCounts [marketCount]int
-		for _, slot := range sorted {
-			market := selector.book.Get(slot).Market
-			if takenCounts[market]++; takenCounts[market] <= orderCount/marketCount/2 {
-				expected = append(expected, slot)
-			}
-		}
+		expected := sortClosableOrders(selector)
 		for _, count := range []int{1, 700, 10_000, len(expected)} {
 			if !slices.Equal(expected[:count], selector.selectSmallest(count)) {
 				t.Errorf("the %d smallest orders of book %s differ from those of a full sort", count, name)
@@ -79,8 +125,8 @@ func TestNoPlacementOfLargeOrdersMisleadsTheSample(t *testing.T) {
 			}
 			return uint64(1 + slot*7919%orderCount)
 		})
-		_, threshold := selector.selectClosable(selector.listUpTo(noTrimThreshold, trimSampleStride), trimSampleStride, trimSampleMargin+1)
-		if count := len(selector.listUpTo(threshold, 1)[0]); count > orderCount/4 {
+		threshold := selector.findThreshold(selector.listSample(), trimSampleMargin+1)
+		if count := len(selector.listUpTo(threshold, func() trimCandidate { return threshold })[0]); count > orderCount/4 {
 			t.Errorf("the scan for one order collects %d of %d", count, orderCount)
 		}
 	}
@@ -102,6 +148,14 @@ func TestTrimFilterAgreesWithTheExactComparison(t *testing.T) {
 			threshold.coinAmount = protocol.MulDivFloor(threshold.coinAmount, threshold.bondPrice, terms.bondPrice) + random.Uint64N(2)
 		}
 		filter := terms.newFilter(order.Side, threshold)
+		otherTerms := terms
+		otherTerms.referencePrice += random.Uint64N(3) - min(1, terms.referencePrice-1)
+		other := otherTerms.newFilter(order.Side, trimCandidate{threshold.coinAmount + random.Uint64N(2), threshold.bondPrice, 1 + random.Uint64N(3)})
+		for _, pair := range [][2]*trimFilter{{&filter, &other}, {&other, &filter}} {
+			if pair[0].includesFilter(pair[1]) && pair[1].acceptsOrder(&order) && !pair[0].acceptsOrder(&order) {
+				t.Fatalf("%+v includes %+v, which alone accepts %+v", *pair[0], *pair[1], order)
+			}
+		}
 		if expected := compareTrimCandidates(candidate, threshold) <= 0; filter.acceptsOrder(&order) != expected {
 			t.Fatalf("the filter of %+v for %+v does not return %t for %+v", terms, threshold, expected, order)
 		}

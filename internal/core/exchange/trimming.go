@@ -30,7 +30,7 @@ func (x *executor) trimSides(keptCount int, countKeptOrders func(protocol.Market
 	if x.book.Len() <= keptCount {
 		return
 	}
-	selector := trimSelector{book: x.book, markets: make([]trimMarket, len(x.markets)), salt: x.checkpoint.Height}
+	selector := trimSelector{book: x.book, markFilters: &x.markFilters, markets: make([]trimMarket, len(x.markets)), salt: x.checkpoint.Height}
 	referencePrices, bondPrices := x.registry.Prices(), x.limit.indexBondPrices()
 	closableCount := 0
 	for id := range protocol.MarketID(len(x.markets)) {
