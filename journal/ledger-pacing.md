@@ -43,8 +43,12 @@ The four changes of the third row were not timed apart. After the fourth, the ru
 | After, without the client's rule | 37% | 0 | 0.89, 5.0 | 56% | 0.88 |
 | Before | 30% | 10,864 | 3.5, 11.7 | 20% | 4.0 |
 | After | 39% | 0 | 0.60, 2.9 | 79% | 0.83 |
+| Before | 17% | 17,219 | 2.3, 11.8 | 25% | 5.1 |
+| After | 44% | 0 | 0.54, 2.6 | 80% | 0.68 |
 
 We did not separate that change from the lower quota of these runs as the cause of their lower share. Nor do they show what the client's rule gains. LIMIT-5's script went from a median cancel of 3.4 to 4.0 s to 0.2 s.
+
+Without starvation, at 3,000 calls a second, a killed leader gave the slowest region an order p99 of 1.87 s before and 1.82 s after. With region A cut off, the others had 2.6 and 2.2 s. Each is one run.
 
 ## Wrong guesses
 
