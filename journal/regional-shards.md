@@ -69,4 +69,27 @@ made each signer sleep for its own 35 to 80 ms before a large block. "After" inc
 No call failed in these runs. So regional shards alone gain about 35 ms at the median, and the tail needed the other change too.
 A first run with 100 signers on those 16 cores collapsed after the change, with commits of 400 ms even for small blocks. We suspect other work on the machine; the quiet machine's processor time was within 8% for both kinds but in the delayed run.
 
-The fast simulation sends three in four blocks as regional shards, through all its faults.
+**A follower encodes the shards while it syncs the block.** With 40 signers and two alternating runs of each kind, B's last write followed its publication after 1 ms instead of 2 or 3, and the batch took 167 and 169 ms instead of 170.
+The filler is quick to compress. On separate machines that step took 7 to 11 ms at the peak, and the gain there is not measured.
+
+## What stands in the way
+
+One run of the peak on 125 machines had regional shards and the restarts of BBR, but neither the early encoding nor the larger receive buffers. 87% of the payouts took 1 block, and the batch 233 ms (p99 275).
+The clocks had drifted by up to 17 ms, so smaller differences between machines mean nothing.
+
+| Part | Median, ms |
+|---|---|
+| The block is at half of the signers of A, B, C and D | 115, 96, 139, 96 |
+| Applying it, on the median machine and on the slowest tenth | 39; 60 and more |
+| A threshold's signatures have reached A (computed from the logs) | 218 |
+| A collector verifies them; the leader admits the batch and answers | 4; 6 |
+
+- **The 71st signature is the 71st of 75**, because C's come 35 ms later. So the slowest tenth of the machines decides, and not the median.
+- **In about half of the misses, B and D both published 30 to 75 ms late**, while the leader did not. They need the acknowledgements of both replicas in A, one of which lost a fifth of its processor time to the host.
+- **Applying a block before its commit** would hide that wait, and gain 10 ms at the median through A's signers (computed from the logs). It was not built: no reader may see that state, and the
+  header's signature must stay secret until the commit, or a peer could pass the block off as committed.
+- **In the crash**, a quarter of the signers is dead or slow, so C is needed: 137 ms until the block is there, 50 to apply it and 75 back. Collectors added only 5 ms. Delivery cannot bring that below 250 ms.
+
+## Tests
+
+`TestFaultyRegionalOwnersCostNothingUpToHalfAndOneFetchBeyond` has dead, disconnected, withholding, slow, replaying and false owners. The fast simulation sends three in four blocks as regional shards, through all its faults.
