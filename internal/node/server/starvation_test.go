@@ -16,6 +16,7 @@ import (
 func TestStarvedSignerKeepsFewBlocksInMemory(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		gate := n.server.options.Gate
+		synctest.Wait() // It orders the write below after the feed's use of the gate.
 		*gate = priority.Gate{}
 		var published []weak.Pointer[event.Block]
 		for range 40 {
