@@ -69,10 +69,12 @@ A gateway with two cores, 400,000 quotes a second, and a subscriber for each of 
 | Also indexing beside the replay | 3 blocks behind | The same |
 | Final: rendering pauses for a backlog | 13 blocks behind | 22 of 60 reads failed, and an update was 12 s late |
 | Final | Kept up, but slowed after 24 s | 6 of 60 reads failed; no gap, and no withdrawal failed |
+| Final | Kept up, but slowed after 24 s | No read or withdrawal failed, but the topic `blocks` ended once with `behind` |
 
-The set-up error is the script's check that the gateway keeps up. In the last run above, the signer's user time stayed at 1.2 s for each 12 blocks, while its system time rose from 0.03 to 2.3 s, together with
+The set-up error is the script's check that the gateway keeps up. In the last run but one, the signer's user time stayed at 1.2 s for each 12 blocks, while its system time rose from 0.03 to 2.3 s, together with
 the machine's steal time. So this virtual machine is at times slow in the kernel, probably at page faults, and a gateway that renders 300 MB a second then falls behind.
-Lists then still work, but a portfolio needs the history at the state's block, and gets `behind`.
+Lists then still work, but a portfolio needs the history at the state's block, and gets `behind`. A history that is over four such blocks behind drops some.
+So the script gives a verdict now, and it is a failure in all three runs of the final code. In the two in which the signer kept up, the gateway was at the ledger's height until the machine slowed.
 
 ## A history under 500,000 fills a second
 
