@@ -5,7 +5,7 @@
 A gateway sent up to 2 MiB to the ledger at once, and reported a delay only once another 512 KiB waited. So the queue was at the ledger, where no cancel can pass it.
 With half of the processor time that they needed, the replicas spent 55% of it on signatures, partly of repeated batches. Blocks came up to 7 s apart, and admission swung between 100% and 0%.
 
-**The target** is a cancel p99 of 1.0 s, no failed cancel and 45% of the orders carried. **No cancel fails now. The p99 is missed, and the final code also misses the share.**
+**The target** is a cancel p99 of 1.0 s, no failed cancel and 45% of the orders carried. **No cancel fails now. The p99 is missed, and the share was met in one of the last four runs.**
 
 ## Design
 
@@ -45,8 +45,9 @@ The four changes of the third row were not timed apart. After the fourth, the ru
 | After | 39% | 0 | 0.60, 2.9 | 79% | 0.83 |
 | Before | 17% | 17,219 | 2.3, 11.8 | 25% | 5.1 |
 | After | 44% | 0 | 0.54, 2.6 | 80% | 0.68 |
+| After, with the rule for the start of a load | 46% | 0 | 0.51, 3.0 | 84% | 0.57 |
 
-We did not separate that change from the lower quota of these runs as the cause of their lower share. Nor do they show what the client's rule gains. LIMIT-5's script went from a median cancel of 3.4 to 4.0 s to 0.2 s.
+We did not separate that change from the lower quota of these runs as the cause of their lower share. Nor do they show what the client's rule gains. LIMIT-5's script went from a median cancel of 3.4 to 4.0 s to 0.2 and 0.4 s.
 
 Without starvation, at 3,000 calls a second, a killed leader gave the slowest region an order p99 of 1.87 s before and 1.82 s after. With region A cut off, the others had 2.6 and 2.2 s. Each is one run.
 
