@@ -12,6 +12,9 @@ const (
 	// pacedBlocksMax is the number of blocks for which paced batches are sealed, because a batch can take longer than one to be
 	// signed. A block executes only one, so a larger bound would turn one late batch into a permanent backlog ahead of withdrawals.
 	pacedBlocksMax = 2
+	// The other payouts may take borrowedSlotsMax from the refunds of a block whose reserve is the maximum, if the deadline has room.
+	// They would otherwise wait for the next block.
+	borrowedSlotsMax = reservedSlotsMax / 2
 	// reserveGrowthFactor takes a reserve from reservedSlotsMin to the deposits' half of reservedSlotsMax in two blocks.
 	reserveGrowthFactor = 4
 )
@@ -46,7 +49,11 @@ func (o *Outbox) sealPacedRefunds(request SealRequest) {
 		return
 	}
 	reservedSlots := o.countPacedReserve(&request, blockIndex)
-	freeSlots, otherCount := ledger.TransfersPerBlockMax-usedSlots-reservedSlots, min(o.CountQueuedOthers(), reservedSlotsMax-reservedSlots)
+	freeSlots, otherSlots := ledger.TransfersPerBlockMax-usedSlots-reservedSlots, reservedSlotsMax-reservedSlots
+	if otherSlots == 0 && o.countSpareSlots(&request) >= reservedSlotsMax+borrowedSlotsMax {
+		otherSlots = min(borrowedSlotsMax, freeSlots)
+	}
+	otherCount := min(o.CountQueuedOthers(), otherSlots)
 	refundCount := min(o.countLimitRefunds(), freeSlots-otherCount)
 	o.appendBatch(request, o.dequeuePayouts(refundCount, min(o.CountQueuedOthers(), freeSlots-refundCount)))
 }
@@ -55,8 +62,7 @@ func (o *Outbox) sealPacedRefunds(request SealRequest) {
 // leaves some: the maximum if an eviction of all open bids would still end in time, and otherwise the minimum. In that case
 // the reserve also grows only by reserveGrowthFactor in a block, so a few deposits leave only a few slots empty.
 func (o *Outbox) countPacedReserve(request *SealRequest, blockIndex int) int {
-	owedSlots := o.countPassedSlots() + o.countLimitRefunds() + request.BidCount
-	hasSpareSlots := owedSlots+reservedSlotsMax <= CountDeadlineSlots(request.Profile)
+	hasSpareSlots := o.countSpareSlots(request) >= reservedSlotsMax
 	if hasSpareSlots && o.projectExcessPayoutRun(request.ExcessPayoutRunLength, blockIndex) >= PayoutRunLengthMax {
 		return reservedSlotsMax
 	}
@@ -71,6 +77,11 @@ func (o *Outbox) countPacedReserve(request *SealRequest, blockIndex int) int {
 	default:
 		return 0
 	}
+}
+
+// countSpareSlots returns the slots within the deadline that would remain after an eviction of all open bids. It may be negative.
+func (o *Outbox) countSpareSlots(request *SealRequest) int {
+	return CountDeadlineSlots(request.Profile) - o.countPassedSlots() - o.countLimitRefunds() - request.BidCount
 }
 
 // CountDeadlineSlots returns the number of transfers that fit in RefundDeadlineMs.

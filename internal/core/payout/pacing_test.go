@@ -33,12 +33,12 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 		signingBlocks                uint64
 		blockCount, withdrawalBlocks uint64
 	}{
-		"standard":                        {ledger.ProfileStandard, 10_400, false, 0, 22, 2},
-		"standard, slow signature":        {ledger.ProfileStandard, 10_400, false, 1, 23, 6},
-		"standard, some full":             {ledger.ProfileStandard, 11_000, false, 0, 23, 7},
+		"standard":                        {ledger.ProfileStandard, 10_400, false, 0, 22, 1},
+		"standard, slow signature":        {ledger.ProfileStandard, 10_400, false, 1, 23, 5},
+		"standard, some full":             {ledger.ProfileStandard, 11_000, false, 0, 23, 6},
 		"standard, all full":              {ledger.ProfileStandard, 20_000, false, 0, 40, 0},
-		"fast":                            {ledger.ProfileFast, 40_000, false, 0, 84, 2},
-		"fast, slow signature":            {ledger.ProfileFast, 40_000, false, 1, 85, 3},
+		"fast":                            {ledger.ProfileFast, 40_000, false, 0, 84, 1},
+		"fast, slow signature":            {ledger.ProfileFast, 40_000, false, 1, 85, 2},
 		"version 5":                       {ledger.ProfileStandard, 10_400, true, 0, 26, 2},
 		"version 5, some full":            {ledger.ProfileStandard, 11_000, true, 0, 26, 7},
 		"version 5, all full":             {ledger.ProfileStandard, 20_000, true, 0, 40, 0},
@@ -56,9 +56,9 @@ func TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline(t *testing.T) {
 }
 
 func TestLateBatchLeavesNoBacklogAheadOfWithdrawals(t *testing.T) {
-	// The reserve for deposits takes the free slots of every fifth block.
+	// Under version 5, the reserve for deposits takes the free slots of every fifth block.
 	require.Equal(t, []uint64{2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2}, listWaitsAfterOutage(&harness{isVersion5: true}))
-	require.Equal(t, []uint64{2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2, 3, 2, 2, 2, 2}, listWaitsAfterOutage(&harness{}))
+	require.Equal(t, slices.Repeat([]uint64{2}, 18), listWaitsAfterOutage(&harness{}))
 	require.Equal(t, slices.Repeat([]uint64{2}, 18), listWaitsAfterOutage(&harness{bidCount: 500_000}))
 }
 
