@@ -46,7 +46,7 @@ On 125 machines, with all changes but that to Raft, order p99 was 0.74 s and wit
 - The batch of a fork's first replacement reached the leader 404 to 470 ms after the head's timestamp, so the second block after the head paid it. The first would need 250, of which the commit alone takes 155 to 190.
   **So a withdrawal in the first of two orphans takes 4 blocks**, which is 1.3 to 1.5 s, and 0.1 more in region C. That is 2.5% of the withdrawals, so the p99 cannot fall much below 1.5 s.
 - During a paced eviction each batch fills a block, and only two are sealed ahead. Withdrawals in the second orphan and in the head therefore take 4 blocks too, however fast the signers are.
-- A second fork within four blocks adds one. So does a paced batch that leaves the full reserve to deposits and has no slot for withdrawals.
+- A second fork within four blocks adds one. So did every fifth paced batch, which had no slot for withdrawals; [rules version 6 changes that](bugs/LOAD-1-paced-batch-without-withdrawals.md).
 - The signer that completes the threshold, the 70th of 75, needed about 140 to 160 ms for the undo and the first replacement, and 80 to 100 for each further block.
 
 ## Not built
