@@ -86,6 +86,7 @@ Collecting early instead was not built, because a large heap that has just start
 A local log showed a second lag. The signers caught up, the limit rose by 7.5% a block, and the waiting orders used all of it. It had passed the original load by the time four blocks were missed.
 While signers catch up, they replay exactly what was admitted, so the mean rate of the late blocks estimates their capacity. The limit now rises a third as fast from there to 1.75 times it.
 In the model of `TestLaterLagsAreShortAlthoughTheLimitActsLate`, later lags fell from 19 to 21 blocks to 10, and a fifth more orders were admitted.
+One local run with that change had 4.6 s. It has not run on the quiet machine, so the second lag is only the likely cause of the loss there.
 
 On separate machines, one run before that last change had a withdrawal p99 of 3.7 to 4.98 s by region. Deposit p99 was 6 to 14 s at a median of 0.5 s: a deposit needs credit, and keeps its position behind its trader's waiting orders.
 

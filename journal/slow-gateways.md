@@ -153,7 +153,8 @@ Each region has one gateway, so every move costs at least 70 ms of round trip.
 | | 8,000 traders, 59,000 operations a second | **Too late.** At 200 ms against 65, traders stayed until a stall had taken its region's p99 to 1.29 s. |
 | **Its round trip, delay and 30 ms are less, and so is twice its delay, which must be under an interval** | The same | 89% of the slow gateway's traders left within 6 s of its delay's rise. The host stalled the others too, and 1,240 moves were between them or back. |
 
-With the last rule and load, one pair of runs had 0.83 s in the slow gateway's region without moves, and **4.87 s** with them. The second stalled from its first 3 s on, and the p99 of all calls was 0.6 s from the ninth second.
+With the last rule and load, three alternating pairs had a withdrawal p99 in the slow gateway's region of 0.83, 0.80 and 0.74 s without moves, and **4.87**, 0.78 and 0.78 s with them.
+The worst run stalled from its first 3 s on, for a cause that was not traced, and the p99 of all its calls was 0.6 s from the ninth second.
 The host's stalls exceed the effect, so this machine shows that traders move, and no gain.
 
 On separate machines, one run at the ordinary load with a slowed gateway in C had a withdrawal p99 of 0.80 s there. At the peak, one gateway in D applied blocks after 194 ms at the median and 424 ms at p99, against about 120 and 195 for its neighbours.
