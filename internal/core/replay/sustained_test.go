@@ -378,9 +378,10 @@ func BenchmarkSustainedBlocks(b *testing.B) {
 		name   string
 		shares []loadShare
 	}{
-		// These two have 15,000 calls and 71,000 quotes a second, and 500 and 400,000.
+		// These have 15,000 calls and 71,000 quotes a second, 500 and 400,000, and 5,000 and 20,000.
 		{"peak", []loadShare{{c.newCallSource(traders), 7.5}, {c.newMakerSource(), 13.3}}},
 		{"quotes", []loadShare{{c.newCallSource(traders), 0.25}, {c.newMakerSource(), 75}}},
+		{"ordinary", []loadShare{{c.newCallSource(traders), 2.5}, {c.newMakerSource(), 3.75}}},
 		{"many_makers", []loadShare{{c.newLadderSource(orderShape{0, 1_800, 1, 1, 20_000, 50}, 100), 100}}},
 		{"dust", []loadShare{{c.newLadderSource(dust, 200), 100}}},
 		{"listed", []loadShare{{c.newLadderSource(scattered, 200), 100}}},
