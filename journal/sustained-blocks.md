@@ -32,6 +32,21 @@ The slowest of the peak's 20 blocks fell from 66 to 92 ms to 34 to 37.
 | Rules version 6 and the fix of LIMIT-1 | 346, 280, 285 | 267, 240, 233 | 278, 263, 236 | 155, 143, 137 | 236, 228, 235 | 210, 217, 218 |
 | All changes | **263**, 249, **262** | 180, 185, 198 | 216, 228, 249 | 127, 119, 137 | 183, 178, 183 | 191, 193, 192 |
 
+## The search
+
+`-bench Sustained/search -search-count 9 -sustained-blocks 8` with the seeds 1 to 4 drew 36 mixes of ladders, calls, takers, FOK orders, stops, swaps and cancel-alls. The builds alternated on the same machine,
+whose speed drifted by a fifth, and the sums of their 36 checksums are equal. The new build also [skips most scans](trim-scan.md#skipping-most-scans).
+
+| Build | The slowest mix's mean, ms | Mixes above 250 ms | The median mix |
+|---|---|---|---|
+| Rules version 6 and the fix of LIMIT-1 | 298, 317, 254 | 6, 9, 1 | 184, 190, 170 |
+| All changes | **258, 290, 290** | 1, 1, 3 | 156, 153, 175 |
+
+No mix was over twice the median, so the search found no slow path. The slowest differed from run to run. All are ladders whose quotes cross, from thousands of accounts:
+`ladders4(t4096,m6,o-524288,w2097152,q1)` took 258, 234 and 261 ms. The search is random and short, and has no dead-man switches, replacements or price falls.
+
+The most expensive single blocks did not change measurably. `FullState/stops/withdraw` with one trade key took 1.39 to 1.74 s before and 1.67 to 1.81 s after in its slowest variant, with the search running beside it.
+
 ## Wrong guesses
 
 - We suspected rules version 6. It costs nothing measurable.
@@ -42,5 +57,5 @@ The slowest of the peak's 20 blocks fell from 66 to 92 ms to 34 to 37.
 ## What stands in the way
 
 A replaced quote still costs about 0.6 µs on one core. No line has over 5% of that profile, and each ladder reads what the previous one wrote, so other cores cannot take a part.
-`fills` closes or trades 266,000 orders of scattered accounts in each block, and **its mean is at the interval**. So a filler can still make the lag of such a machine grow slowly, and that of a slower one quickly.
+`fills` closes or trades 266,000 orders of scattered accounts in each block, and **its mean is at the interval**. Crossing ladders in the search exceed it by up to 16%. So a filler can still make the lag of such a machine grow slowly, and that of a slower one quickly.
 The sure remedy is a lower cap on a block's weight, but 400,000 quotes a second need three quarters of the present one.
