@@ -69,6 +69,9 @@ made each signer sleep for its own 35 to 80 ms before a large block. "After" inc
 No call failed in these runs. So regional shards alone gain about 35 ms at the median, and the tail needed the other change too.
 A first run with 100 signers on those 16 cores collapsed after the change, with commits of 400 ms even for small blocks. We suspect other work on the machine; the quiet machine's processor time was within 8% for both kinds but in the delayed run.
 
+**Blocks of about 1.2 MB**, which have both kinds of shards, in two alternating runs with 36 signers. Under half of the blocks were large, so these are the p90. They were at half of the signers after 350 and 203 ms before,
+and after 178 and 152 ms afterwards. The batch took 585 and 338 ms, and then 318 and 296. In one more run of the new code with 48 signers, commits took up to 350 ms and payouts up to 9 blocks. We suspect the 16 shared cores, but the old code had no such run.
+
 **A follower encodes the shards while it syncs the block.** With 40 signers and two alternating runs of each kind, B's last write followed its publication after 1 ms instead of 2 or 3, and the batch took 167 and 169 ms instead of 170.
 The filler is quick to compress. On separate machines that step took 7 to 11 ms at the peak, and the gain there is not measured.
 
