@@ -7,7 +7,7 @@
 - **Cost:** A restore that names an emptied directory needs `--last-height`.
 - **Test:** `TestRestoreTakesNoDamagedBackupForAShortOne`.
 
-## Second fix, since replaced: reading the end of the log
+## Second fix: reading the end of the log
 
 One flipped bit in the middle of a mirror's log cut a restore from block 30 to block 14, with status 0 and no message. The restore now reads what follows the last valid record.
 Each row is one run of separate processes.
@@ -37,5 +37,16 @@ A model that tested the second fix deleted a mirror's newest log, and the restor
 - **Cost:** A write of 12 bytes for each block, and a sync in the background. A power loss can therefore leave the record lower by the blocks of one sync. A damaged record counts as a damaged chain.
   A file-by-file copy of a running directory can have a record above its blocks, and then needs `--last-height`.
 - **Rejected, by reasoning:** A sync on the block's path would add a third to the two that a replica makes. Refusing a start below the record would stop a mirror that can copy the blocks again.
-- **What remains:** A directory of an earlier release has no record until this release has opened it. Any damage of its log only warns, also the flipped bit that the scan found.
 - **Tests:** Those of `recorded_height_test.go`. `TestExpectedFailureRestoreFailsForTheTruncatedLogOfAnEarlierRelease` shows what remains.
+
+## The third fix's regression
+
+A model that tested it flipped one bit in the log of a mirror of 0.5.0. The restore ended at block 37 of 63 with status 0, where the scan had failed it.
+If 0.5.0 had run on the directory after this release, the outdated record also suppressed the warning.
+
+- **Fix:** The record also holds the number of Pebble's `OPTIONS` file, which each opening for writing replaces. If it is absent or has another number, the restore scans the log as before, and warns.
+  An outdated height still counts as a lower bound.
+- **Rejected, by reasoning:** Comparing the record with the head. Damage can cut the log back to exactly the recorded height.
+- **Cost:** Each start writes the record again. [TOOL-50](TOOL-50-imitated-log-trailer.md) remains for those directories.
+- **What remains:** For them, a truncated or deleted log only warns.
+- **Test:** `TestRestoreFailsForADamagedRecordThatAnEarlierReleaseHasWritten`.

@@ -102,6 +102,36 @@ func TestRestoreWarnsOnlyForASourceWithoutARecordedHeight(t *testing.T) {
 	}
 }
 
+func TestRestoreFailsForADamagedRecordThatAnEarlierReleaseHasWritten(t *testing.T) {
+	for name, isDowngraded := range map[string]bool{"no record": false, "the record of an earlier run": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCopiedLedger(t)
+			c.ProduceBlocks(5)
+			var output strings.Builder
+			options := service.RestoreOptions{MirrorDirectory: c.createMirror(), Logger: slog.New(slog.NewTextHandler(&output, nil))}
+			path := getHeightPath(options.MirrorDirectory)
+			earlierRecord, head := require.Value(os.ReadFile(path)), c.ProduceBlocks(15)
+			running := c.StartMirror(options.MirrorDirectory, c.URL)
+			running.WaitForBlock(head.Height)
+			running.Stop()
+			require.NoError(t, os.Remove(path))
+			if isDowngraded {
+				require.NoError(t, os.WriteFile(path, earlierRecord, 0o600))
+			}
+			require.Equal(t, head, require.Value(restoreLedger(t, options)))
+			require.Equal(t, true, strings.Contains(output.String(), "last_height=20 restored_height=20"))
+			damageFiles(t, findNewestLog(options.MirrorDirectory), func(content []byte) []byte {
+				content[len(content)-100] ^= 1
+				return content
+			})
+			_, err := restoreLedger(t, options)
+			require.ErrorContains(t, err, "its log is damaged after")
+			options.BackupDirectory, options.LastHeight = c.createBackup(), &head.Height
+			require.Equal(t, head, require.Value(restoreLedger(t, options)))
+		})
+	}
+}
+
 func TestRecoveryRefusesAChainThatEndsBelowItsRecordedHeight(t *testing.T) {
 	c := newCopiedLedger(t)
 	c.RestartServer()

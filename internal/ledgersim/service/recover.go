@@ -141,7 +141,7 @@ func (r *replica) checkDirectory(log *store.RaftLog, options RecoverOptions) (he
 
 // checkRecordedHeight refuses a directory that has stored a block above headHeight.
 func (r *replica) checkRecordedHeight(headHeight uint64) error {
-	recordedHeight, err := store.LoadRecordedHeight(r.directory.FileSystem, r.directory.JoinPath(datadir.ChainDirectoryName))
+	recordedHeight, _, err := store.LoadRecordedHeight(r.directory.FileSystem, r.directory.JoinPath(datadir.ChainDirectoryName))
 	if err == nil && recordedHeight > headHeight {
 		return fmt.Errorf("%w: it has stored block %d, and its damaged log ends at %d; use another directory, or accept the loss with --abandon-lost-blocks",
 			consensus.ErrLostBlocks, recordedHeight, headHeight)

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -66,10 +68,24 @@ func (a *archiveSource) describeError(err error) error { return a.span.Segment.N
 
 func (a *archiveSource) String() string { return "archive " + a.Store.String() }
 
-// recordedEnd is the result of store.LoadRecordedHeight. It is the zero value for a directory without that record.
+// recordedEnd is the evidence of how far a directory's chain has reached.
 type recordedEnd struct {
-	height uint64
-	err    error
+	// height and isCurrent are the results of store.LoadRecordedHeight.
+	height    uint64
+	isCurrent bool
+	// err, unless nil, is damage that may hide any later block.
+	err error
+}
+
+// loadRecordedEnd examines the chain in directory. It inspects the log only if the last writer has recorded no height.
+func loadRecordedEnd(directory string) (end recordedEnd) {
+	if end.height, end.isCurrent, end.err = store.LoadRecordedHeight(vfs.Default, directory); end.err != nil || end.isCurrent {
+		return end
+	}
+	if tail, err := store.InspectLogTail(vfs.Default, directory); err != nil || tail == store.LogTailDamaged {
+		end.err = errors.Join(errors.New("its log is damaged after its last readable block"), err)
+	}
+	return end
 }
 
 // chainSource reads the chain of a mirror or a backup.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -41,8 +40,6 @@ type sourceDirectory struct {
 	*datadir.Directory
 	details ledgerapi.Details
 	end     recordedEnd
-	// hasHeightFile is false for the directory of an earlier release.
-	hasHeightFile bool
 }
 
 func (d *sourceDirectory) hasAttachment() bool { return d.details.HasAttachment }
@@ -112,11 +109,7 @@ func openSourceDirectory(path string, isMirror bool) (*sourceDirectory, error) {
 	if opened.Chain, err = store.OpenReadOnlyChain(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	source := &sourceDirectory{Directory: opened, details: manifest.Genesis}
-	if height, err := store.LoadRecordedHeight(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); !errors.Is(err, fs.ErrNotExist) {
-		source.end, source.hasHeightFile = recordedEnd{height, err}, true
-	}
-	return source, nil
+	return &sourceDirectory{opened, manifest.Genesis, loadRecordedEnd(opened.JoinPath(datadir.ChainDirectoryName))}, nil
 }
 
 // readFirstBlock starts s.blocks as the chain with the given identity.
@@ -149,8 +142,8 @@ func (s *restoreSource) reportDamage(err error) {
 // reportUnrecordedEnds names each directory that may have held blocks above the restored head.
 func (s *restoreSource) reportUnrecordedEnds() {
 	for _, directory := range s.listDirectories() {
-		if lastHeight, err := directory.Chain.LoadHeadHeight(); err == nil && !directory.hasHeightFile {
-			s.logger.Warn("a source has no chain/height, which earlier releases did not write, so the restore cannot check that its log is complete",
+		if lastHeight, err := directory.Chain.LoadHeadHeight(); err == nil && !directory.end.isCurrent {
+			s.logger.Warn("a source's chain/height is absent or outdated, as an earlier release leaves it, so the restore cannot check that its log is complete",
 				"directory", directory.Path, "last_height", lastHeight,
 				"restored_height", s.blocks.head.Height, "restored_time", time.UnixMilli(int64(s.blocks.head.TimestampMs)).UTC())
 		}

@@ -18,72 +18,91 @@ import (
 // It is written after the blocks' sync, so no crash leaves it above the head.
 const HeightFileName = "height"
 
+// The file holds the height, the result of findOptionsNumber, and a checksum.
 const (
-	heightBytes     = 8
-	heightFileBytes = heightBytes + crc32.Size
+	heightBytes       = 8
+	heightRecordBytes = heightBytes + 8
+	heightFileBytes   = heightRecordBytes + crc32.Size
 )
 
-func encodeHeight(height uint64) []byte {
-	encoded := binary.BigEndian.AppendUint64(nil, height)
+func encodeHeight(height, optionsNumber uint64) []byte {
+	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), optionsNumber)
 	return binary.BigEndian.AppendUint32(encoded, computeChecksum(encoded))
 }
 
-// LoadRecordedHeight returns the value of HeightFileName in the chain's directory. The error wraps fs.ErrNotExist
-// if only releases up to 699c950e have written the directory.
-func LoadRecordedHeight(fileSystem vfs.FS, directory string) (uint64, error) {
+// findOptionsNumber identifies the database's last writer, because Pebble creates a new OPTIONS file whenever it opens one for writing.
+func findOptionsNumber(fileSystem vfs.FS, directory string) (newestNumber uint64, _ error) {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "OPTIONS-%d", &number); err == nil {
+			newestNumber = max(newestNumber, number)
+		}
+	}
+	return newestNumber, err
+}
+
+// LoadRecordedHeight returns the height in HeightFileName in the chain's directory, or 0 without that file. isCurrent is false
+// if the database's last writer did not maintain the file, as in releases up to 699c950e. The chain may then have had later blocks.
+func LoadRecordedHeight(fileSystem vfs.FS, directory string) (height uint64, isCurrent bool, _ error) {
 	path := fileSystem.PathJoin(directory, HeightFileName)
 	file, err := fileSystem.Open(path)
-	if err != nil {
-		return 0, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, false, nil
+	} else if err != nil {
+		return 0, false, err
 	}
 	defer file.Close()
 	encoded, err := io.ReadAll(io.LimitReader(file, heightFileBytes+1))
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	if len(encoded) != heightFileBytes || computeChecksum(encoded[:heightBytes]) != binary.BigEndian.Uint32(encoded[heightBytes:]) {
-		return 0, fmt.Errorf("%w: %s has an invalid length or checksum; delete it to accept the chain's present end", errCorrupt, path)
+	if len(encoded) != heightFileBytes || computeChecksum(encoded[:heightRecordBytes]) != binary.BigEndian.Uint32(encoded[heightRecordBytes:]) {
+		return 0, false, fmt.Errorf("%w: %s has an invalid length or checksum; delete it to accept the chain's present end", errCorrupt, path)
 	}
-	return binary.BigEndian.Uint64(encoded), nil
+	optionsNumber, err := findOptionsNumber(fileSystem, directory)
+	return binary.BigEndian.Uint64(encoded), optionsNumber == binary.BigEndian.Uint64(encoded[heightBytes:]), err
 }
 
 // heightFile writes HeightFileName. It overwrites part of one sector, which is atomic, and syncs in the background, so that no block waits.
 type heightFile struct {
-	file         vfs.File
-	syncRequests chan struct{}
-	syncer       sync.WaitGroup
+	file          vfs.File
+	optionsNumber uint64
+	syncRequests  chan struct{}
+	syncer        sync.WaitGroup
 
 	mutex   sync.Mutex
 	height  uint64
 	syncErr error
 }
 
-// openHeightFile creates the file with height 0 if it is absent.
+// openHeightFile follows the opening of the database. It keeps the recorded height.
 func openHeightFile(fileSystem vfs.FS, directory string) (*heightFile, error) {
-	height, err := LoadRecordedHeight(fileSystem, directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = createHeightFile(fileSystem, directory)
+	height, _, loadErr := LoadRecordedHeight(fileSystem, directory)
+	optionsNumber, listErr := findOptionsNumber(fileSystem, directory)
+	if err := cmp.Or(loadErr, listErr); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if err := createHeightFile(fileSystem, directory, encodeHeight(height, optionsNumber)); err != nil {
 		return nil, err
 	}
 	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, HeightFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	opened := &heightFile{file: file, height: height, syncRequests: make(chan struct{}, 1)}
+	opened := &heightFile{file: file, optionsNumber: optionsNumber, height: height, syncRequests: make(chan struct{}, 1)}
 	opened.syncer.Go(opened.runSyncs)
 	return opened, nil
 }
 
-func createHeightFile(fileSystem vfs.FS, directory string) error {
+func createHeightFile(fileSystem vfs.FS, directory string, encoded []byte) error {
 	path := fileSystem.PathJoin(directory, HeightFileName)
 	pendingPath := path + ".pending"
 	file, err := fileSystem.Create(pendingPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encodeHeight(0))
+	_, err = file.Write(encoded)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -118,7 +137,7 @@ func (f *heightFile) raiseHeight(height uint64) error {
 
 // writeHeight needs the mutex. It also returns the error of an earlier sync.
 func (f *heightFile) writeHeight(height uint64) error {
-	_, err := f.file.WriteAt(encodeHeight(height), 0)
+	_, err := f.file.WriteAt(encodeHeight(height, f.optionsNumber), 0)
 	if err = cmp.Or(err, f.syncErr); err != nil {
 		return fmt.Errorf("record height %d: %w", height, err)
 	}

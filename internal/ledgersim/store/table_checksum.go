@@ -21,7 +21,7 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// computeChecksum is Pebble's checksum of a table's block.
+// computeChecksum is Pebble's checksum of a table's block or of a log's chunk.
 func computeChecksum(content []byte) uint32 {
 	return bits.RotateLeft32(crc32.Checksum(content, castagnoliTable), -checksumRotationBits) + checksumDelta
 }
