@@ -83,6 +83,7 @@ func (l *Ledger) ReplayBlock(encoded []byte) error {
 		}
 		replayed.senderIndex, replayed.admittedHeight = senderIndex, block.Height
 		replayed.Signers, replayed.authority = included.Signers, l.state.accounts[senderIndex].authority
+		replayed.inferSubstitutes(l.state)
 		l.state.executeEntry(replayed)
 		record.entries = append(record.entries, replayed)
 	}

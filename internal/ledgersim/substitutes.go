@@ -1,6 +1,7 @@
 package ledgersim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -110,6 +111,22 @@ type substituteSignatures struct {
 	seatKeys ledger.SignerBitmap
 	// keys holds the substitute that has signed, by the index of its seat.
 	keys map[int]ledger.PublicKey
+}
+
+// inferSubstitutes lets a fork judge a replayed entry again. A block names only the seats that have signed, so each one
+// that has a substitute in current, the state before e, counts only while it keeps that substitute.
+func (e *entry) inferSubstitutes(current *state) {
+	substitutes := current.listSubstitutes(e.Sender, e.authority)
+	if len(substitutes) == 0 {
+		return
+	}
+	signers := e.Signers
+	e.Signers = ledger.SignerBitmap{}
+	for index, seat := range e.authority.Keys {
+		if signers.Has(index) {
+			e.addSigner(index, cmp.Or(substitutes[seat.Owner], seat.Key))
+		}
+	}
 }
 
 // updateSigners sets e.Signers from the substitutes in current, and reports whether they reach the threshold.

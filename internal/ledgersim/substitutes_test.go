@@ -217,6 +217,28 @@ func TestSubstitutesSurviveSnapshotsAndReplayAndRevertInForks(t *testing.T) {
 	f.expectBalance(recipient, 0)
 }
 
+func TestForkOfReplayedBlocksJudgesTheSubstitutesAgain(t *testing.T) {
+	for name, isNamingExcluded := range map[string]bool{"kept": false, "excluded": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newSeatFixture(t, ledgersim.Options{})
+			naming := f.execute(f.signAsOwner(0, f.newSubstitution(0, f.substitutes[0])))
+			payment := f.execute(f.signNextBatch(nil, f.substitutes[0], f.seatKeys[1]))
+			sequence := f.GetAccount(f.custody).Sequences[0]
+			restored := require.Value(ledgersim.DecodeSnapshot(f.EncodeSnapshot(), ledgertest.NewProducerKey(), ledgersim.Options{}))
+			for _, height := range []uint64{naming.Height, payment.Height} {
+				block, _ := f.GetBlock(height)
+				require.NoError(t, restored.ReplayBlock(block.Encoded))
+			}
+			require.NoError(t, restored.SetHold(f.owners[0].Address(), isNamingExcluded))
+			_, _, err := restored.Fork(2, ledgerapi.ForkReorder, 0)
+			require.NoError(t, err)
+			account := restored.GetAccount(f.custody)
+			require.Equal(t, isNamingExcluded, len(account.Substitutes) == 0)
+			require.Equal(t, isNamingExcluded, account.Sequences[0] < sequence)
+		})
+	}
+}
+
 func TestAuthorityNeedsDistinctOwnersForAllKeysOrNone(t *testing.T) {
 	f := newSeatFixture(t, ledgersim.Options{})
 	for _, changeOwners := range []func(seats []ledger.WeightedKey){
