@@ -63,6 +63,18 @@ func TestNewEpochThatKeepsTheFinalBlocksHaltsNobody(t *testing.T) {
 	}
 }
 
+func TestStartingNodeSignsNothingBetweenALaterEpochsHeightAndItsHeader(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	n.produceBlocks(10)
+	node := n.nodes[0]
+	starting := controller.New(node.config, node.Chain())
+	starting.OpenStartHeight()
+	starting.ObserveLedgerHead(1, 3)
+	starting.FixStartHeight()
+	starting.TakeOutput()
+	require.Equal(t, controller.Syncing, starting.GetStatus().State)
+}
+
 func TestLaterEpochAtTheFinalHeightHaltsEveryNodeThatSeesIt(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	n.produceBlocks(10)

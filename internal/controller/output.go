@@ -39,7 +39,8 @@ func (c *Controller) TakeOutput() Output {
 	if c.isStartHeightOpen && c.awaitsLivePeer && c.hasCurrentRoute() {
 		c.FixStartHeight()
 	}
-	if c.state == Syncing && c.suspectedHalt == nil && c.hasReachedStartHeight() {
+	// The height of a later epoch can precede the report whose header proves that the chain is lost.
+	if c.state == Syncing && c.suspectedHalt == nil && c.hasReachedStartHeight() && c.epochProof.GetEpoch() >= c.ledgerEpoch {
 		c.state = Live
 	}
 	c.relay.ExpireCalls()

@@ -84,9 +84,8 @@ func TestNodeWhoseSnapshotIsLostIsStaleUntilALaterEpochHaltsIt(t *testing.T) {
 	}
 }
 
-// NODE-82: the peer keeps the old URL of the ledger, so only the emptied node can show it the loss.
-func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *testing.T) {
-	t.Parallel()
+// startNetworkWithLostBlocks returns two live nodes whose final blocks a restored ledger, at a new URL, has abandoned in epoch.
+func startNetworkWithLostBlocks(t *testing.T) (_ *testNetwork, epoch uint64) {
 	network := newNetwork(t, 2)
 	network.produceBlocks(3)
 	require.NoError(t, network.ledger.Close())
@@ -107,9 +106,15 @@ func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *test
 	}))
 	network.openLedger()
 	network.produceBlocks(1)
+	return network, new(require.Value(ledger.DecodeHeader(require.Value(network.ledger.Client.GetInfo(t.Context())).SignedHead))).GetEpoch()
+}
+
+// NODE-82: the peer keeps the old URL of the ledger, so only the emptied node can show it the loss.
+func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *testing.T) {
+	t.Parallel()
+	network, epoch := startNetworkWithLostBlocks(t)
 	peerNode, emptied := network.nodes[0], network.nodes[1]
 	emptied.stop()
-	epoch := new(require.Value(ledger.DecodeHeader(require.Value(network.ledger.Client.GetInfo(t.Context())).SignedHead))).GetEpoch()
 	emptied.config.DataDirectory, emptied.config.Ledger.URLs, emptied.config.EpochMin = t.TempDir(), []string{network.ledger.URL}, epoch
 	emptied.start()
 	network.waitForAgreement(emptied)

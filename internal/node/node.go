@@ -35,6 +35,8 @@ type Options struct {
 	Version string
 	// ignoresStarvation lets a test's node save snapshots and serve reads however slow the machine is.
 	ignoresStarvation bool
+	// isProvisional is set if the run begins with an empty data directory.
+	isProvisional bool
 }
 
 // node creates the parts of a running node, connects them and starts them.
@@ -61,6 +63,10 @@ func Run(ctx context.Context, options Options) error {
 	default:
 		defer lock.Close()
 	}
+	return repeatAbandonedRuns(options, func(options Options) error { return listenAndRun(ctx, options) })
+}
+
+func listenAndRun(ctx context.Context, options Options) error {
 	// Timeouts, pings and heartbeats end dead connections, so TCP keep-alive would only add packets for each idle one.
 	apiListener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", options.Config.API.Listen)
 	if err != nil {
@@ -113,6 +119,7 @@ func (n *node) createParts() error {
 	n.steps.follower = n.steps.createFollower(verifier)
 	n.status.isLedgerUnreachable = n.steps.follower.IsLedgerUnreachable
 	n.status.getEndpointHeight = func() uint64 { return n.steps.follower.GetHeights().Endpoint }
+	n.status.getLedgerEpoch = func() uint64 { return n.steps.follower.GetHeights().Epoch }
 	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
 	n.prices, err = newPriceSources(n.Config.Price, func() (*protocol.Catalog, bool) {

@@ -23,6 +23,7 @@ type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
 	getEndpointHeight   func() uint64
+	getLedgerEpoch      func() uint64
 	getDeliveryDelay    func() time.Duration
 	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
 	hasFrozenState bool
@@ -39,6 +40,7 @@ type statusPublisher struct {
 	// publishedStatus is what status was derived from.
 	publishedStatus controller.Status
 	conditions      conditionLog
+	hasBeenLive     bool
 }
 
 // peerRefreshDelay lets the messages of one block share one copy of the peers' statuses.
@@ -58,7 +60,7 @@ func (p *statusPublisher) publishInitialStatus() {
 func (p *statusPublisher) publishStatus(source *controller.Controller, identity *ledger.PrivateKey) {
 	p.openCallCount.Store(source.GetOpenCallCount())
 	previous, current := p.publishedStatus, source.GetStatus()
-	if current == previous {
+	if current == previous || p.abandonProvisionalState(source, current) {
 		return
 	}
 	p.publishedStatus = current

@@ -29,3 +29,17 @@
   `TestEmptiedNodeThatStartsBeforeTheRecoveredLedgerIgnoresAPeerOnTheAbandonedBranch`, `TestNodeBehindALaggingMirrorFollowsAPeerAtTheLeadersHeadBeforeTheNextBlock` and both `node82_*.py`.
   `TestOldHeadIsConfirmedOnlyIfItRisesAtThePaceOfItsTimestamps` replaces the case in which any rise confirmed an old head.
   One case of `TestNodeWithoutALedgerLinkRefusesTheSnapshotOfAnAbandonedBranch` is an expected failure. The scripted blocks of package `ledgerclient` are now dated at their test's start.
+
+## Provisional state
+
+[Epochs](../node-epochs.md) replaced the fixes above. An emptied node that started before the ledger still copied the abandoned blocks, and halted at the new epoch.
+
+- **Fix:** The node no longer guesses the branch. If its data directory was empty at the start and it has never been live, it has attested and served nothing, and holds no evidence of its own.
+  A halt for a final fork by a later epoch then ends the run instead. The process empties the directory, and runs again with `epoch_min` at that epoch, so each repeat needs a later one.
+- **A race that the test found:** The ledger's height could reach the controller before the header that proves the loss. The node was then live on the lost blocks for one step, in 1 of 5 runs.
+  A starting node now waits for that header.
+- **Rejected, by reasoning:** A marker file that keeps the state provisional across restarts. An earlier release would leave it in place while it attests, and an upgrade would then delete evidence.
+- **Cost:** The API's port is closed for a moment.
+- **What remains:** A node that is restarted in between halts, as does one that first sees the new epoch at one of its top two heights and so becomes live.
+- **Tests:** Those of `provisional_test.go`, `TestStartingNodeSignsNothingBetweenALaterEpochsHeightAndItsHeader`
+  and `node82_peers_on_abandoned_branch.py --before-ledger`.

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/internal/controller"
+)
+
+// The state of a node that starts with an empty data directory is provisional until the node first becomes live. It has
+// attested and served nothing, and all its blocks came from others. So a later epoch that lacks them needs no halt.
+
+// abandonedStateError ends a run whose provisional state has blocks that the ledger abandoned before epoch.
+type abandonedStateError struct{ epoch uint64 }
+
+func (e *abandonedStateError) Error() string {
+	return fmt.Sprintf("the node has copied blocks that the ledger's epoch %d lacks", e.epoch)
+}
+
+// listDataEntries omits the directory that ext4 creates at a mount point.
+func listDataEntries(directory string) ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(directory)
+	return slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == "lost+found" }), err
+}
+
+func isDataDirectoryEmpty(directory string) bool {
+	entries, err := listDataEntries(directory)
+	return err == nil && len(entries) == 0
+}
+
+// clearDataDirectory keeps the directory itself, which holds the lock.
+func clearDataDirectory(directory string) error {
+	entries, err := listDataEntries(directory)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
+}
+
+// repeatAbandonedRuns returns the result of run, which it repeats with an empty data directory and a later epoch_min
+// after each abandonedStateError. The directory then holds only what that run has written.
+func repeatAbandonedRuns(options Options, run func(Options) error) error {
+	options.isProvisional = isDataDirectoryEmpty(options.Config.DataDirectory)
+	for {
+		err := run(options)
+		abandoned, found := errors.AsType[*abandonedStateError](err)
+		if !found {
+			return err
+		}
+		options.Logger.Warn("starting again with an empty data directory", "reason", err)
+		if err := clearDataDirectory(options.Config.DataDirectory); err != nil {
+			return fmt.Errorf("empty data_directory: %w", err)
+		}
+		options.Config = new(*options.Config)
+		options.Config.EpochMin = abandoned.epoch
+	}
+}
+
+// abandonProvisionalState reports whether current is a halt that only ends this run. A conflict within one epoch remains a halt,
+// because no operator has decided it. The caller is a step.
+func (p *statusPublisher) abandonProvisionalState(source *controller.Controller, current controller.Status) bool {
+	p.hasBeenLive = p.hasBeenLive || current.State == controller.Live
+	if !p.isProvisional || p.hasBeenLive || current.Halt == nil || current.Halt.Reason != controller.HaltFinalFork {
+		return false
+	}
+	epoch := p.getLedgerEpoch()
+	if epoch <= max(source.GetHeads().GetLast().GetEpoch(), p.Config.EpochMin) {
+		return false
+	}
+	p.tasks.Go(func() error { return &abandonedStateError{epoch} })
+	return true
+}
