@@ -34,7 +34,7 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 		HandleBlock:           r.handleBlock,
 		HandleHead:            func(height uint64) { r.runStep(func() { r.observeLedgerHeight(height) }) },
 		HandleFirstAnswer:     func() { r.runStep(r.controller.OpenStartHeight) },
-		HandleInitialProbe:    func() { r.runStep(r.controller.FixStartHeight) },
+		HandleInitialProbe:    func() { r.runStep(r.fixStartHeight) },
 		HandleInitialFailure:  r.awaitLivePeer,
 		HandleLeaderRoundTrip: func(roundTripMs uint64) { r.runStep(func() { r.controller.SetLeaderRoundTrip(roundTripMs) }) },
 		HandleConnect: func() {
@@ -59,6 +59,10 @@ func (r *stepRunner) createFollower(verifier *replay.Verifier) *ledgerclient.Fol
 func (r *stepRunner) observeLedgerHeight(height uint64) {
 	heights := r.follower.GetHeights()
 	r.controller.ObserveLedgerHead(heights.Epoch, min(height, heights.Signed))
+	if r.awaitedEndpointHeight != 0 && heights.Endpoint >= r.awaitedEndpointHeight && !r.status.hasBeenLive {
+		r.awaitedEndpointHeight = 0
+		r.controller.FixStartHeight()
+	}
 }
 
 // handleBlock applies and signs a block, and only then passes it to the API and the snapshots. It holds

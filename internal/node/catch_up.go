@@ -31,6 +31,8 @@ const (
 	snapshotPeersPerAttempt = 8
 	fetchBackoffInitial     = 100 * time.Millisecond
 	fetchBackoffMax         = 10 * time.Second
+	// After stalledAttemptsMax attempts at one head, which take at least 12 s, the replay counts as stalled.
+	stalledAttemptsMax = 7
 )
 
 // fetchSnapshots looks for another node's snapshot whenever this one is far behind. Replay and signing go on
@@ -41,9 +43,15 @@ func (r *recovery) fetchSnapshots(ctx context.Context) {
 	notice := rate.Sometimes{Interval: time.Hour}
 	for r.lagSignal.Receive(ctx) {
 		var delay time.Duration
+		var headHeight uint64
+		var progressAttempt int
 		for attempt := 0; wait.Sleep(ctx, delay) && r.isFarBehind(r.steps.getControllerStatus()); attempt++ {
+			if height := r.status.GetStatus().Head.Height; height != headHeight {
+				headHeight, progressAttempt = height, attempt
+			}
+			isReplayStalled := attempt-progressAttempt >= stalledAttemptsMax
 			// An old chain does not show which of the keys the peers know.
-			if err := r.fetchSnapshot(peer.WithStreamKey(ctx, r.keys[attempt%len(r.keys)]), httpClient); err != nil {
+			if err := r.fetchSnapshot(peer.WithStreamKey(ctx, r.keys[attempt%len(r.keys)]), httpClient, isReplayStalled); err != nil {
 				notice.Do(func() {
 					r.Logger.Info("replaying without a snapshot; level debug shows each source's answer", "error", err)
 				})
@@ -61,12 +69,12 @@ func (r *recovery) computeSnapshotHeightMin(headHeight uint64) uint64 {
 	return headHeight + max(snapshotGainBlocksMin, r.genesis.Profile().CountBlocks(snapshotGainMsMin))
 }
 
-func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client) error {
+func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client, isReplayStalled bool) error {
 	request := snapshot.FetchRequest{
 		Sources: r.drawSnapshotSources(httpClient),
 		Ledger:  r.ledger,
 		CheckEpoch: func(ctx context.Context, certifying ledger.Header) error {
-			return errors.Join(r.checkSnapshotEpoch(ctx, certifying), r.checkSkippedHeads(ctx, certifying))
+			return errors.Join(r.checkSnapshotEpoch(ctx, certifying), r.checkSkippedHeads(ctx, certifying, isReplayStalled))
 		},
 		RestoreLock:  &r.steps.catchUpMutex,
 		GetHeightMin: func() uint64 { return r.computeSnapshotHeightMin(r.status.GetStatus().Head.Height) },
@@ -101,7 +109,8 @@ func (r *recovery) checkSnapshotEpoch(ctx context.Context, certifying ledger.Hea
 
 // checkSkippedHeads refuses a snapshot that may be on a branch without the node's highest final block, because only a replay then
 // halts with the evidence. Without the ledger's answer, it accepts one whose certificate has the epoch of the node's heads.
-func (r *recovery) checkSkippedHeads(ctx context.Context, certifying ledger.Header) error {
+// If isReplayStalled, it also accepts a later epoch, because most resumes lose nothing and no source may have the missing blocks.
+func (r *recovery) checkSkippedHeads(ctx context.Context, certifying ledger.Header, isReplayStalled bool) error {
 	var heads resumption.Heads
 	r.steps.runStep(func() { heads = r.steps.controller.GetHeads() })
 	final, found := heads.FindFinal()
@@ -118,7 +127,7 @@ func (r *recovery) checkSkippedHeads(ctx context.Context, certifying ledger.Head
 			return nil
 		}
 	}
-	if isSameEpoch {
+	if isSameEpoch || isReplayStalled {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("its certificate is of the later epoch %d, and the ledger does not serve this node's final block %d", certifying.GetEpoch(), final.Height), err)

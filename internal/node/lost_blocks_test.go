@@ -84,8 +84,9 @@ func TestNodeWhoseSnapshotIsLostIsStaleUntilALaterEpochHaltsIt(t *testing.T) {
 	}
 }
 
-// startNetworkWithLostBlocks returns two live nodes whose final blocks a restored ledger, at a new URL, has abandoned in epoch.
-func startNetworkWithLostBlocks(t *testing.T) (_ *testNetwork, epoch uint64) {
+// startNetworkWithLostBlocks returns two live nodes whose final blocks a restored ledger, at a new URL, has abandoned.
+// That ledger has yet to sign a block of its new epoch.
+func startNetworkWithLostBlocks(t *testing.T) *testNetwork {
 	network := newNetwork(t, 2)
 	network.produceBlocks(3)
 	require.NoError(t, network.ledger.Close())
@@ -105,16 +106,17 @@ func startNetworkWithLostBlocks(t *testing.T) (_ *testNetwork, epoch uint64) {
 		WatermarkDirectory: ledgertest.GetWatermarkDirectory(backupDirectory), Waivers: consensus.Waivers{Reports: true, Watermarks: true, Objections: true},
 	}))
 	network.openLedger()
-	network.produceBlocks(1)
-	return network, new(require.Value(ledger.DecodeHeader(require.Value(network.ledger.Client.GetInfo(t.Context())).SignedHead))).GetEpoch()
+	return network
 }
 
 // NODE-82: the peer keeps the old URL of the ledger, so only the emptied node can show it the loss.
 func TestEmptiedNodeFollowsARestoredLedgerAndHaltsItsPeerOnTheLostBlocks(t *testing.T) {
 	t.Parallel()
-	network, epoch := startNetworkWithLostBlocks(t)
+	network := startNetworkWithLostBlocks(t)
+	network.produceBlocks(1)
 	peerNode, emptied := network.nodes[0], network.nodes[1]
 	emptied.stop()
+	epoch := new(require.Value(ledger.DecodeHeader(require.Value(network.ledger.Client.GetInfo(t.Context())).SignedHead))).GetEpoch()
 	emptied.config.DataDirectory, emptied.config.Ledger.URLs, emptied.config.EpochMin = t.TempDir(), []string{network.ledger.URL}, epoch
 	emptied.start()
 	network.waitForAgreement(emptied)
@@ -305,4 +307,44 @@ func TestNodeHaltedOnAnAbandonedBranchDeliversNoBlocks(t *testing.T) {
 	config.HandleReport(delivery.Report{FinalFork: ledger.BlockRef{Hash: ledger.Hash{1}}})
 	config.SendMessage(delivery.Message{})
 	require.Equal(t, 1, environment.messageCount.Load())
+}
+
+func TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, 2)
+	network.produceBlocks(5)
+	network.waitForAgreement(network.nodes...)
+	heads := require.Value(network.ledger.Client.GetHeads(t.Context(), 5))
+	require.NoError(t, network.ledger.Close())
+	require.Value(service.Recover(network.ledgerDirectory, service.RecoverOptions{
+		WatermarkDirectory: ledgertest.GetWatermarkDirectory(network.ledgerDirectory), Waivers: consensus.Waivers{Reports: true},
+	}))
+	network.openLedger()
+	for _, node := range network.nodes {
+		node.config.Ledger.URLs = []string{network.ledger.URL}
+	}
+	network.startNodes()
+	network.produceCertifiedSnapshot(network.nodes...)
+	source, node := network.nodes[0], network.nodes[1]
+	node.stop()
+	node.config.DataDirectory, node.config.Peer.Seeds = t.TempDir(), []string{source.config.Peer.GetEndpoint()}
+	require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, "ledger-heads.json"), require.Value(json.Marshal(heads)), 0o600))
+	node.config.Ledger.URLs = []string{network.startProxy(map[string]http.HandlerFunc{"/v1/heads": func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("height") != "0" { // A start needs block 0.
+			http.NotFound(writer, request)
+			return
+		}
+		forwardRequest(writer, request, network.ledger.URL)
+	}})}
+	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
+		config.HandleBlock = func(ctx context.Context, _ *replay.VerifiedBlock, _ uint64) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+	}}
+	node.start()
+	waittest.WaitUntil(t, "the snapshot is fetched", func() bool { return node.getMetric("kaldera_snapshots_fetched_total") > 0 })
+	if count := node.getMetric("kaldera_snapshot_fetch_failures_total"); count < stalledAttemptsMax {
+		t.Errorf("the node has refused the snapshot %g times, expected at least %d", count, stalledAttemptsMax)
+	}
 }

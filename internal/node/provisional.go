@@ -59,6 +59,17 @@ func repeatAbandonedRuns(options Options, run func(Options) error) error {
 	}
 }
 
+// fixStartHeight follows the first answers of the ledger's endpoints. If they all lack a provisional final block, they lag,
+// or have abandoned it and not yet signed a block of the later epoch. So the node waits for them or for a live peer. The caller is a step.
+func (r *stepRunner) fixStartHeight() {
+	if finalHeight := r.controller.Chain().Final().Height; r.isProvisional && !r.status.hasBeenLive && r.follower.GetHeights().Endpoint < finalHeight {
+		r.awaitedEndpointHeight = finalHeight
+		r.controller.AwaitLivePeer()
+	} else {
+		r.controller.FixStartHeight()
+	}
+}
+
 // abandonProvisionalState reports whether current is a halt that only ends this run. A conflict within one epoch remains a halt,
 // because no operator has decided it. The caller is a step.
 func (p *statusPublisher) abandonProvisionalState(source *controller.Controller, current controller.Status) bool {

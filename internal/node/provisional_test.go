@@ -15,9 +15,14 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
+	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 )
+
+func forwardRequest(writer http.ResponseWriter, request *http.Request, targetURL string) {
+	httputil.NewSingleHostReverseProxy(require.Value(url.Parse(targetURL))).ServeHTTP(writer, request)
+}
 
 // duplicateListener lets a run close its listener without releasing the port.
 func duplicateListener(listener net.Listener) net.Listener {
@@ -47,38 +52,46 @@ func (n *testNode) startWithRepeats() (runCount *atomic.Int32) {
 	return runCount
 }
 
-// copyLostBlocks starts n's second node, whose data directory the caller has replaced, without a ledger link. It returns once the node has its peer's head.
-func (n *testNetwork) copyLostBlocks() (runCount *atomic.Int32) {
-	node, lostHeight := n.nodes[1], n.nodes[0].getStatus().Height
-	node.config.Ledger.URLs = []string{n.ledger.URL}
+// copyPeerBlocks starts n's second node, whose data directory the caller has replaced, without a ledger link. It returns once the node has its peer's head.
+func (n *testNetwork) copyPeerBlocks(ledgerURL string) (runCount *atomic.Int32) {
+	node, peerHeight := n.nodes[1], n.nodes[0].getStatus().Height
+	node.config.Ledger.URLs = []string{ledgerURL}
 	node.setFaults(fault.Settings{LedgerDisconnected: true})
 	runCount = node.startWithRepeats()
-	waittest.WaitUntil(n.t, "the node has the lost blocks", func() bool { return node.getStatus().Height == lostHeight })
+	waittest.WaitUntil(n.t, "the node has its peer's head", func() bool { return node.getStatus().Height == peerHeight })
 	require.Equal(n.t, api.StateSyncing, node.getStatus().State)
 	return runCount
 }
 
 func TestEmptiedNodeDiscardsTheAbandonedBlocksThatItHasCopied(t *testing.T) {
 	t.Parallel()
-	network, _ := startNetworkWithLostBlocks(t)
+	network := startNetworkWithLostBlocks(t)
 	node := network.nodes[1]
 	node.stop()
 	node.config.DataDirectory = t.TempDir()
-	runCount := network.copyLostBlocks()
+	var queryCount atomic.Int32
+	runCount := network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
+		queryCount.Add(1)
+		forwardRequest(writer, request, network.ledger.URL)
+	}}))
 	node.setFaults(fault.Settings{})
+	waittest.WaitUntil(t, "the node has probed the ledger's old head", func() bool { return queryCount.Load() >= 5 })
+	require.Equal(t, api.StateSyncing, node.getStatus().State)
+	network.produceBlocks(1)
 	waittest.WaitUntil(t, "the node has started again", func() bool { return runCount.Load() == 2 })
 	network.waitForAgreement(node)
 }
 
 func TestNodeThatStartsWithAFileDeletesNothing(t *testing.T) {
 	t.Parallel()
-	network, _ := startNetworkWithLostBlocks(t)
+	network := startNetworkWithLostBlocks(t)
 	node := network.nodes[1]
 	node.stop()
 	node.config.DataDirectory = t.TempDir()
 	path := filepath.Join(node.config.DataDirectory, "notes")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	network.copyLostBlocks()
+	network.copyPeerBlocks(network.ledger.URL)
+	network.produceBlocks(1)
 	node.setFaults(fault.Settings{})
 	node.waitForResponse("/v1/status", `"state":"halted"`)
 	require.Value(os.Stat(path))
@@ -86,13 +99,14 @@ func TestNodeThatStartsWithAFileDeletesNothing(t *testing.T) {
 
 func TestExpectedFailureEmptiedNodeDiscardsAbandonedBlocksAfterARestart(t *testing.T) {
 	t.Parallel()
-	network, _ := startNetworkWithLostBlocks(t)
+	network := startNetworkWithLostBlocks(t)
 	node := network.nodes[1]
 	node.stop()
 	node.config.DataDirectory = t.TempDir()
-	network.copyLostBlocks()
+	network.copyPeerBlocks(network.ledger.URL)
 	node.stop()
-	network.copyLostBlocks()
+	network.copyPeerBlocks(network.ledger.URL)
+	network.produceBlocks(1)
 	node.setFaults(fault.Settings{})
 	waittest.WaitUntil(t, "the node has stopped syncing", func() bool { return node.getStatus().State != api.StateSyncing })
 	require.ExpectedFailure(t, "NODE-82", node.getStatus().State == api.StateHalted)
@@ -105,20 +119,36 @@ func TestEmptiedNodeThatHasBeenLiveHaltsForALoss(t *testing.T) {
 	node := network.nodes[0]
 	node.stop()
 	node.config.DataDirectory = t.TempDir()
-	var showsLoss atomic.Bool
-	proxies := [2]http.Handler{}
-	for index, target := range []string{network.ledger.URL, network.startLaterEpochProxy(3)} {
-		proxies[index] = httputil.NewSingleHostReverseProxy(require.Value(url.Parse(target)))
-	}
+	var infoURL atomic.Pointer[string]
+	infoURL.Store(&network.ledger.URL)
 	node.config.Ledger.URLs = []string{network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
-		if showsLoss.Load() {
-			proxies[1].ServeHTTP(writer, request)
-		} else {
-			proxies[0].ServeHTTP(writer, request)
-		}
+		forwardRequest(writer, request, *infoURL.Load())
 	}})}
 	node.startWithRepeats()
 	network.waitForAgreement(node)
-	showsLoss.Store(true)
+	infoURL.Store(new(network.startLaterEpochProxy(3)))
 	node.waitForResponse("/v1/status", `"state":"halted"`)
+}
+
+func TestEmptiedNodeAheadOfItsEndpointBecomesLiveOnceThatHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, 2)
+	network.produceBlocks(3)
+	oldInfo := require.Value(network.ledger.Client.GetInfo(t.Context()))
+	network.produceCertifiedSnapshot(network.nodes...)
+	node := network.nodes[1]
+	node.stop()
+	node.config.DataDirectory = t.TempDir()
+	var queryCount atomic.Int32
+	network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
+		if queryCount.Add(1) < 5 {
+			httpserve.WriteJSON(writer, http.StatusOK, oldInfo)
+		} else {
+			forwardRequest(writer, request, network.ledger.URL)
+		}
+	}}))
+	node.setFaults(fault.Settings{})
+	waittest.WaitUntil(t, "the endpoint has caught up", func() bool { return queryCount.Load() > 5 })
+	network.produceBlocks(1)
+	network.waitForAgreement(node)
 }

@@ -55,6 +55,8 @@ type stepRunner struct {
 	identity               *ledger.PrivateKey
 	peerEndpoints          map[ledger.PublicKey]string
 	isPeerRefreshScheduled bool
+	// awaitedEndpointHeight, unless 0, is the height for which fixStartHeight has postponed the start.
+	awaitedEndpointHeight uint64
 	// headReceiveTime is when the head block arrived, until the first batch submission after it.
 	headReceiveTime time.Time
 }

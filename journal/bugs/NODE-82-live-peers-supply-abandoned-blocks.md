@@ -38,6 +38,8 @@
   A halt for a final fork by a later epoch then ends the run instead. The process empties the directory, and runs again with `epoch_min` at that epoch, so each repeat needs a later one.
 - **A race that the test found:** The ledger's height could reach the controller before the header that proves the loss. The node was then live on the lost blocks for one step, in 1 of 5 runs.
   A starting node now waits for that header.
+- **A first version failed the script:** The resumed ledger answered with its old head for one interval, and the node, being above it, became live.
+  A provisional node whose final block no endpoint has reached now waits for one that has, or for a peer with current blocks.
 - **Rejected, by reasoning:** A marker file that keeps the state provisional across restarts. An earlier release would leave it in place while it attests, and an upgrade would then delete evidence.
 - **Cost:** The API's port is closed for a moment.
 - **What remains:** A node that is restarted in between halts, as does one that first sees the new epoch at one of its top two heights and so becomes live.

@@ -17,3 +17,9 @@ The replay then halts it as above. Halting on the answer itself was rejected, be
 Without a link it still misses a loss if the ledger has reused its epoch. `TestSnapshotSkipsTheSavedHeadsOnlyIfTheLedgerHasTheirFinalBlock` replaces the controller's expected failure.
 
 **Test:** `TestRestartedNodeHaltsWhetherItsSnapshotOrOnlyItsSavedHeadsHaveALostBlock`, whose predecessor required the wrong behaviour, and `TestRestartedNodeHaltsOnlyIfItsSavedFinalBlockDiffersInTheSameEpoch`.
+
+**The second fix's regression:** A model that tested it stopped the node of an unelected operator, rebooted the ledger without any loss, and started the node 2,300 blocks later without a ledger link.
+The peers no longer stored its blocks, and they fetch older ones only for elected peers. So it refused every snapshot and stayed `syncing`, where 699c950e caught up in a second.
+
+**Third fix:** Without the ledger's answer, the node accepts the snapshot after 7 attempts in which its replay has not advanced. Such a node then misses a real loss, as in 699c950e.
+A hang after every ordinary resume was the worse bug. `TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls` shows it.
