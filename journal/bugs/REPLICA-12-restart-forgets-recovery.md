@@ -8,6 +8,16 @@
 
 **Fix:** The watermark also records the adopted end. `Recovery.Last` stays, because it states which log the waivers apply to.
 
-**Cost:** A kill between the copy and that write still needs the command again. So does a restart during the very round in which the proposal passes: the proposer then enters its group alone, which ends its recovery.
+**Cost:** A kill between the copy and that write still needs the command again.
 
 **Test:** `TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog`.
+
+## A restart just as the proposal passes
+
+The proposer then entered its group alone, which ended its recovery, so the remaining replicas were no recovered majority.
+
+- **Fix:** A recovery lasts until the replica's log has an entry of the new group. A member of a recovered majority leaves a group that can elect nobody, and they propose again.
+  It counts for that proposal only once it has left, because until then it may acknowledge an entry.
+- **Failed:** Leaving after every 6 s without a leader. Each query waits for the absent replica, so the second member needed 8 s to enter, and the two took turns for ever.
+  A member now stays while another still has the nonce with which it can enter.
+- **Test:** `TestRecoveryOutlastsARestartJustAsTheProposalPasses`, in the simulation. Both of its cases fail without the fix.

@@ -54,7 +54,7 @@ type Recovery struct {
 	Head ledger.BlockRef `json:"head"`
 }
 
-// Recover lets a stopped replica resume without the absent ones, until its next confirmation or the machine's next reboot.
+// Recover lets a stopped replica resume without the absent ones, until its first entry of the resumed ledger or the machine's next reboot.
 // The caller guarantees that those never return with their directories, unless a leader can confirm them.
 func Recover(directory string, options RecoverOptions) (Recovery, error) {
 	return recoverOnFileSystem(vfs.Default, directory, options)

@@ -100,6 +100,8 @@ func (s *Storage) checkGroup(ctx context.Context, remote Remote, isStarting bool
 	switch {
 	case answers.isComplete() && !answers.hasGroupWithMajority():
 		return s.leaveGroup(errors.New("all replicas answer, and too few are confirmed to elect a leader"))
+	case answers.isRecoveryStalled():
+		return s.leaveGroup(errors.New("too few of the recovered replicas have entered the new group"))
 	case !isStarting:
 		return nil
 	case !members.isMajority(group):

@@ -35,7 +35,7 @@ type Waivers struct {
 
 // Recovery is an operator's statement that the replicas which do not answer will never return with their directories. Its Waivers apply
 // to the proposal of the log that ends at Last. It is part of the Watermark, so no backup can bring it back, and it ends with the
-// replica's next confirmation. The zero value states nothing.
+// replica's first entry of a new group. The zero value states nothing.
 type Recovery struct {
 	Last    store.Position `json:"last"`
 	Waivers Waivers        `json:"waivers,omitzero"`
@@ -46,6 +46,9 @@ type Recovery struct {
 var errRecovered = errors.New("the directory is new, or an operator has recovered it")
 
 func (s Status) isRecovered() bool { return s.Recovery != Recovery{} && !s.Recovery.IsFirstStart }
+
+// isResumable excludes a recovered replica that has entered a group, where it may still acknowledge an entry.
+func (s Status) isResumable() bool { return s.isRecovered() && !s.IsConfirmed }
 
 // Recover takes a stopped replica out of its group, and records a Recovery.
 func (s *Storage) Recover(waivers Waivers) error {
@@ -86,7 +89,7 @@ func (s survey) checkResumable() (waivers Waivers, _ error) {
 	if inferring := s.selectStatuses(func(status Status) bool { return status.InfersCommits }); s.isComplete() && len(inferring) > 0 {
 		return waivers, fmt.Errorf("replica %d has not yet noticed that its group has no majority", inferring[0].Index)
 	}
-	if !s.isComplete() && !s.listQuorums().isMajority(s.selectStatuses(Status.isRecovered)) {
+	if !s.isComplete() && !s.listQuorums().isMajority(s.selectStatuses(Status.isResumable)) {
 		return waivers, errors.Join(
 			errors.New("it needs a leader that the others have elected, an answer from every replica, or kaldera ledger recover on a majority"), s.queryErr)
 	}
@@ -101,6 +104,17 @@ func (s survey) checkResumable() (waivers Waivers, _ error) {
 		return waivers, nil
 	}
 	return waivers, CheckWatermarks(s.statuses, last)
+}
+
+// isRecoveryStalled reports whether this replica belongs to a recovered majority whose new group can elect no leader.
+// A member that has restarted has another nonce, and can no longer enter that group.
+func (s survey) isRecoveryStalled() bool {
+	own := s.getOwn()
+	mayEnter := func(status Status) bool {
+		return status.Nonce != 0 && own.Resumption.Members[status.Index] == status.Nonce
+	}
+	return own.isRecovered() && s.listQuorums().isMajority(s.selectStatuses(Status.isRecovered)) &&
+		!s.hasGroupWithMajority() && !slices.ContainsFunc(s.statuses, mayEnter)
 }
 
 // CheckWatermarks returns an error if one of statuses has published an entry that the log which ends at last lacks.

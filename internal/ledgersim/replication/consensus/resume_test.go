@@ -600,6 +600,28 @@ func TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog(t *testing.T) {
 	c.expectFinalBlock(final)
 }
 
+func TestRecoveryOutlastsARestartJustAsTheProposalPasses(t *testing.T) {
+	for name, restartedIndex := range map[string]int{"proposer": 0, "other member": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newSignedCluster(t, 3)
+			c.cutAllPower()
+			head, recovered := c.head, c.replicas[:2]
+			c.recoverReplicas(consensus.Waivers{}, recovered...)
+			c.startReplicas(recovered...)
+			isConfirmed := func(r *replica) bool { return r.process.storage.GetStatus().IsConfirmed }
+			require.Equal(t, true, c.runUntil(stallMs, func() bool { return slices.ContainsFunc(recovered, isConfirmed) }))
+			if isConfirmed(recovered[1]) {
+				recovered = []*replica{recovered[1], recovered[0]}
+			}
+			recovered[restartedIndex].killProcess()
+			c.startReplicas(recovered[restartedIndex])
+			c.runFor(stallMs)
+			require.Equal(t, true, c.head.Height > head.Height)
+			c.expectFinalBlock(head.getFinal())
+		})
+	}
+}
+
 func TestSignersWithoutHeadersCountOnlyOnceEverySeatHasReportedAndOneSupports(t *testing.T) {
 	c := newSignedCluster(t, 3)
 	c.cutAllPower()

@@ -207,10 +207,14 @@ func (s *Storage) forgetOtherGroup(term uint64) {
 
 // saveWatermark records the synced log, and that committed may be published. The caller holds the mutex.
 func (s *Storage) saveWatermark(committed store.Position) error {
-	state := s.config.Log.State
+	state, previous := s.config.Log.State, s.watermark
 	s.watermark = Watermark{
 		ReplicaCount: state.ReplicaCount, Term: state.Term, Vote: state.Vote, Last: s.config.Log.GetLastPosition(),
-		Committed: selectNewer(s.watermark.Committed, committed), Incarnations: s.watermark.Incarnations,
+		Committed: selectNewer(previous.Committed, committed), Incarnations: previous.Incarnations,
+	}
+	// Until the new group's first entry, a restart of one member can still make another proposal necessary.
+	if !previous.Recovery.IsFirstStart && getGroup(s.watermark.Last.Term) != getGroup(state.Term) {
+		s.watermark.Recovery, s.watermark.AdoptedLast = previous.Recovery, previous.AdoptedLast
 	}
 	return s.config.Watermarks.SaveWatermark(s.watermark)
 }

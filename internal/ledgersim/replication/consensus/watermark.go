@@ -37,7 +37,7 @@ func (w Watermark) checkDirectory(log *store.RaftLog, applied store.Position) er
 	switch {
 	case w.ReplicaCount != state.ReplicaCount && w.Committed.Compare(selectNewer(applied, log.GetLastPosition())) > 0:
 		return fmt.Errorf("the directory is old or damaged: it lacks the published Raft entry %d of term %d", w.Committed.Index, w.Committed.Term)
-	case w.Recovery != Recovery{}:
+	case w.Recovery != Recovery{} && w.ReplicaCount == 0:
 		return errRecovered
 	case w.ReplicaCount != state.ReplicaCount || w.AwaitsHeads:
 		return errors.New("this machine has no watermark of the replica, as after a reboot or a move")
