@@ -124,10 +124,11 @@ func TestEmptiedNodeThatHasBeenLiveHaltsForALoss(t *testing.T) {
 	node.config.Ledger.URLs = []string{network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
 		forwardRequest(writer, request, *infoURL.Load())
 	}})}
-	node.startWithRepeats()
+	runCount := node.startWithRepeats()
 	network.waitForAgreement(node)
 	infoURL.Store(new(network.startLaterEpochProxy(3)))
 	node.waitForResponse("/v1/status", `"state":"halted"`)
+	require.Equal(t, 1, int(runCount.Load()))
 }
 
 func TestEmptiedNodeAheadOfItsEndpointBecomesLiveOnceThatHasCaughtUp(t *testing.T) {
