@@ -176,3 +176,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [route-isolation.md](route-isolation.md): what the costliest use of each route, topic and message costs another client, and the charge for records
 - [ledger-pacing.md](ledger-pacing.md): slowing orders by the ledger's delay, when it is the bottleneck
 - [first-calls.md](first-calls.md): the loops that kept gateways overloaded after a surge of first calls
+- [review-ledger-records.md](review-ledger-records.md): an independent test of the recorded height and the last recovery fixes

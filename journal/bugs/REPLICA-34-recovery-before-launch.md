@@ -25,3 +25,23 @@ and the chain up to h names no node to call. The clock does not help, because A 
 Resuming provisionally fails too, because the new blocks are final, and yielding to the nodes later would replace those.
 
 One running node or mirror with a later block prevents the loss. `replica34_recovery_before_launch.py --restore` shows what remains.
+
+## Why no rule passes the unchanged script of REPLICA-13
+
+That script kills three replicas of a ledger with a priority account and no signers, clears their watermarks for a reboot, recovers two without a flag, and requires a resume.
+
+- In history A, that is all.
+- In history B, the disks are imaged after the kill. The replicas start again, the exchange is launched, the nodes stop, and two machines return from the images. The same commands follow.
+
+An image holds the whole file system, with its inodes and birth times, and the watermarks are gone in both. No node answers. So every input is equal except the clock, and A can last as long as B.
+A must resume and B must not. On real processes, with copied directories for the images, a build that resumes in A passed the script, and in B replaced final block 15. The present build waited in B.
+
+Three things differ between the two scripts. None was built:
+
+| Evidence | Why it is no rule |
+|---|---|
+| The directory's inode and birth time | They expose a copy of the files, but not a restored disk or snapshot. B would lose blocks. |
+| A majority whose logs end together | So do backups that were taken during one stop. |
+| The boot id, or a head that is seconds old | They are equal only because the script imitates a reboot and recovers at once. The script would pass, and an operator would still need the flag. |
+
+So the flag stays. The waiting replicas name it in their status, and REPLICA-13's own bug, the refused index, stays fixed.
