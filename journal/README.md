@@ -170,6 +170,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-testers-fixes.md](review-testers-fixes.md): an independent test of the fixes that testers made in the connector, on EVM chains, and in the rules and signers
 - [review-closing-and-suspensions.md](review-closing-and-suspensions.md): an independent test of late refunds, suspensions and replaced listings
 - [review-repeated-cancel.md](review-repeated-cancel.md): an independent test of the Go cancel behind a deposit
+- [review-recipients-and-remainders.md](review-recipients-and-remainders.md): an independent test of EVM recipients, remainders and stalls, and of the changed checks
 - [sustained-blocks.md](sustained-blocks.md): the mean time of consecutive full blocks, and the search for the slowest mix
 - [trim-scan.md](trim-scan.md): finding the smallest orders in a compact array, with a radix sort
 - [ladder-batches.md](ladder-batches.md): checking and holding the funds of a ladder's side once

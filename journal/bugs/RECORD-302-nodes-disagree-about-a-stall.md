@@ -10,7 +10,7 @@ A node that had seen a reorg also counted from another block than one that had n
 
 **Fix:** On an EVM chain, the count depends only on the current chain, and two missed blocks are a stall.
 
-**Cost:** [EVM-20](EVM-20-stall-after-unseen-reorg.md) is open again, and now on every node. Two heights of a reorg that dropped a batch equal two heights in which no signer works, so only two of three properties can hold:
+**Cost:** [EVM-20](EVM-20-stall-after-unseen-reorg.md) is open again, and now on every node. On geth, 10 reorgs to an empty branch gave 9 stalled blocks. Two heights of a reorg that dropped a batch equal two heights in which no signer works, so only two of three properties can hold:
 
 | Rule | A stall shows after 2 blocks (O12) | Nodes agree | A reorg is no stall |
 |---|---|---|---|
