@@ -84,6 +84,19 @@ func TestLedgerThatIsKnownToBeSlowGetsEachSubmissionOnce(t *testing.T) {
 	})
 }
 
+func TestSubmissionLeavesASlowEndpointThatHasGoneSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := slowEndpoint{delay: callTimeout - time.Second, callCount: new(atomic.Int64)}
+		client := &Client{endpoints: []ledgerapi.Client{slow}}
+		require.Value(client.SubmitTransactions(t.Context()))
+		client.endpoints = []ledgerapi.Client{slowEndpoint{delay: time.Minute, callCount: slow.callCount}, slowEndpoint{delay: time.Second, callCount: slow.callCount}}
+		startTime := time.Now()
+		require.Value(client.SubmitTransactions(t.Context()))
+		require.Equal(t, true, time.Since(startTime) < callTimeout)
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestAccountQueryOfAClientIsNotHedged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, startTime := &Client{endpoints: []ledgerapi.Client{mockEndpoint{isSilent: true}, mockEndpoint{}}}, time.Now()

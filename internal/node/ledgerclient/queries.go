@@ -64,8 +64,9 @@ func (c *Client) GetAccountTable(ctx context.Context) (*ledgerapi.AccountTable, 
 }
 
 // submissionHedgeDelay exceeds a loaded round trip to the leader, so that a batch is rarely sent twice. Twice the last submission's
-// duration is added, because each copy costs a slow ledger another verification.
-const submissionHedgeDelay = 1500 * time.Millisecond
+// duration is added, because each copy costs a slow ledger another verification. submissionHedgeDelayMax leaves a copy time to be
+// answered within callTimeout, and only an answer can lower that duration again.
+const submissionHedgeDelay, submissionHedgeDelayMax = 1500 * time.Millisecond, 3 * time.Second
 
 // SubmitTransactions is ledgerapi.Client.SubmitTransactions on the first endpoint that answers.
 func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
@@ -77,7 +78,8 @@ func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.Signe
 		}
 		return results, err
 	}
-	return callInTurn(ctx, c, int(c.activeIndex.Load()), submissionHedgeDelay+2*time.Duration(c.submissionDuration.Load()), submit)
+	hedgeDelay := min(submissionHedgeDelay+2*time.Duration(c.submissionDuration.Load()), submissionHedgeDelayMax)
+	return callInTurn(ctx, c, int(c.activeIndex.Load()), hedgeDelay, submit)
 }
 
 // RequestFunds is ledgerapi.Client.RequestFunds on the first endpoint that answers.
