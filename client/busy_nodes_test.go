@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,12 +13,15 @@ import (
 	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // delayingNodes delays each handshake by handshakeDelay and each other request by requestDelay.
 type delayingNodes struct {
 	*memoryNodes
 	handshakeDelay, requestDelay atomic.Int64
+	// frozenHost, unless nil, answers nothing.
+	frozenHost atomic.Pointer[string]
 	// abandonedCount counts the requests that ended during their delay, each of which closes a connection.
 	abandonedCount, submissionCount atomic.Int64
 }
@@ -29,6 +33,9 @@ func (d *delayingNodes) RoundTrip(request *http.Request) (*http.Response, error)
 		delay = d.handshakeDelay.Load()
 	case api.SubmissionsPath:
 		d.submissionCount.Add(1)
+	}
+	if frozenHost := d.frozenHost.Load(); frozenHost != nil && *frozenHost == request.URL.Host {
+		delay = int64(time.Hour)
 	}
 	if !wait.Sleep(request.Context(), time.Duration(delay)) {
 		d.abandonedCount.Add(1)
@@ -62,6 +69,33 @@ func TestProbesOfBusyNodesAbandonNoRequest(t *testing.T) {
 		require.Value(f.Client().GetStatus(t.Context()))
 		time.Sleep(delay)
 		require.Equal(t, 1, f.countRequests()) // Since all were silent, none is probed.
+	})
+}
+
+func TestQuickAnswerResumesTheProbes(t *testing.T) {
+	runWithDelayingNodes(t, 2, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+		for _, delay := range []time.Duration{4 * time.Second, 0} {
+			nodes.requestDelay.Store(int64(delay))
+			require.Value(f.Client().GetStatus(t.Context()))
+			time.Sleep(delay)
+		}
+		nodes.frozenHost.Store(new(require.Value(url.Parse(f.Client().caller.GetURL(f.Client().caller.GetSelected()))).Host))
+		startTime := time.Now()
+		require.Value(f.Client().GetStatus(t.Context()))
+		require.Equal(t, nodepool.RequestProbeDelay+nodepool.ProbeTimeout, time.Since(startTime)) // The clock is simulated.
+	})
+}
+
+func TestOrderDoesNotWaitForTheHandshakeOfAFrozenNode(t *testing.T) {
+	runWithDelayingNodes(t, 2, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+		require.Value(f.readPreflight(t.Context(), preflightRequest{}))
+		nodes.frozenHost.Store(new(require.Value(url.Parse(f.Client().caller.GetURL(0))).Host))
+		require.NoError(t, f.sender.connectStream())
+		startTime := time.Now()
+		require.Value(f.PlaceOrder(t.Context(), Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4", Quantity: "1"}))
+		if elapsed := time.Since(startTime); elapsed > 3*time.Second { // The clock is simulated.
+			t.Errorf("the order took %s, expected at most 3s", elapsed)
+		}
 	})
 }
 

@@ -31,7 +31,22 @@ func (t *Trader) waitForFirstOrder(ctx context.Context) (finishRead func(), err 
 	if err := waitUnlessNil(ctx, firstRead); err != nil {
 		return nil, err
 	}
-	return func() {}, waitUnlessNil(ctx, t.sender.getFirstHandshake())
+	return func() {}, t.waitForFirstHandshake(ctx)
+}
+
+// waitForFirstHandshake leaves a silent node as soon as a read would.
+func (t *Trader) waitForFirstHandshake(ctx context.Context) error {
+	node := t.sender.client.caller.GetSelected()
+	handshake := t.sender.getFirstHandshake(node)
+	if handshake == nil {
+		return nil
+	}
+	watchedCtx, stopWatching := t.sender.client.caller.WatchRequest(ctx, node, 0)
+	defer stopWatching()
+	if err := waitUnlessNil(watchedCtx, handshake); ctx.Err() != nil {
+		return err
+	}
+	return nil
 }
 
 func (t *Trader) finishFirstRead() {
@@ -56,14 +71,14 @@ func waitUnlessNil(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
-// getFirstHandshake is GetFirstHandshake of the selected node's stream.
-func (s *Sender) getFirstHandshake() <-chan struct{} {
+// getFirstHandshake is GetFirstHandshake of the stream to node.
+func (s *Sender) getFirstHandshake(node int) <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return nil
 	}
-	if stream, isStream := s.getLink(s.client.caller.GetSelected()).(interface{ GetFirstHandshake() <-chan struct{} }); isStream {
+	if stream, isStream := s.getLink(node).(interface{ GetFirstHandshake() <-chan struct{} }); isStream {
 		return stream.GetFirstHandshake()
 	}
 	return nil

@@ -31,4 +31,7 @@ func (p *Pool) ComputeTimeout(index int, timeoutMax time.Duration) time.Duration
 func (p *Pool) recordResponseTime(index int, responseTime time.Duration) {
 	peak := &p.nodes[index].responseTime
 	peak.Store(max(int64(responseTime), peak.Load()/2, 1))
+	if responseTime < ProbeTimeout/2 {
+		p.allSilentTime.Store(0)
+	}
 }
