@@ -7,3 +7,4 @@
 - **Cost:** Up to 50 refunds of every fifth block come later. An eviction that would then pass two thirds of its deadline stops pacing, as before.
 - **Tests:** `TestLateBatchLeavesNoBacklogAheadOfWithdrawals` and five cases of `TestRefundsLeaveSlotsWhileTheyEndInTwoThirdsOfTheDeadline` expected the longer wait, and now expect one block less. Their refunds end in the same block.
   Its gain in a network's latency was not measured.
+  With 7 nodes, `refund-storm` and `crash` met the refund deadline. `refund-storm-forks` took 49 blocks, of which forks cost 9; its 20,000 refunds are not paced (KNOWN-3). 100 simulation seeds passed.
