@@ -7,6 +7,7 @@ A model that wrote none of these fixes read them, and ran real processes on one 
 | TOOL-33, TOOL-50 | 30 kills of a mirror at random times, with 50 ms blocks and forks in 20%, and 8 copies while it ran, each followed by a restore | No healthy directory was refused. |
 | | Directories of 0.5.0, of this release, and of each after the other, stopped or killed, with and without a flipped bit | [A regression](bugs/TOOL-33-restore-ignores-emptied-backup.md#the-third-fixs-regression): where 0.5.0 had written last, the restore omitted blocks with status 0. |
 | | Every sync of `chain/height` delayed by 3 s on all three replicas | 24 blocks in 6 s, as without the delay. No block waits for that sync. |
+| | A killed replica and mirror of each of the five releases, restored before and after an upgrade | All restored. Only those before the upgrade warned. |
 | | A damaged `chain/height` on one of three replicas | It served again at its next start. |
 | REPLICA-14 | A node without a ledger link, 2,300 blocks behind, after a resume that lost nothing | An elected one caught up. [A regression](bugs/REPLICA-14-restarted-node-misses-loss.md): an unelected one never did. |
 | REPLICA-34 | Two of three replicas recovered from before the launch, with stopped nodes | They waited. The script of REPLICA-13 [needs the flag](bugs/REPLICA-34-recovery-before-launch.md#why-no-rule-passes-the-unchanged-script-of-replica-13). |
@@ -30,4 +31,4 @@ Each test that nobody had seen fail did fail with its fix removed: the five of `
 
 ## Not tried
 
-Full disks and power losses for the record, pruned directories, and directories of releases before 0.5.0. LEDGER-402, LEDGER-403 and TOOL-400 were only read and run through their tests.
+Power losses and pruned directories for the record. A mirror that was killed on a full disk restored, but none of its writes had failed yet. LEDGER-402, LEDGER-403 and TOOL-400 were only read and run through their tests.
