@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,32 +28,81 @@ type receiptSlotKey struct {
 }
 
 func (t *receiptSlotTable) getSlots(nodeIndex int, part api.ReceiptPart) *receiptSlots {
-	slots, _ := t.slots.LoadOrStore(receiptSlotKey{nodeIndex, part}, &receiptSlots{used: make(chan struct{}, receiptRequestsMax)})
+	slots, _ := t.slots.LoadOrStore(receiptSlotKey{nodeIndex, part}, new(receiptSlots))
 	return slots.(*receiptSlots)
 }
 
 // receiptSlots admits receiptRequestsMax requests at once.
 type receiptSlots struct {
-	used chan struct{}
 	// answerCount counts the valid receipts that had their part.
 	answerCount atomic.Uint64
+
+	mutex     sync.Mutex
+	usedCount int
+	// waiters is in ascending order of queueTime.
+	waiters []*slotWaiter
+}
+
+type slotWaiter struct {
+	queueTime time.Time
+	// granted is closed once the waiter has a slot.
+	granted chan struct{}
 }
 
 // acquireSlot waits for as long as the node answers the earlier requests. One that withholds them must not keep the later ones from other nodes.
-func (s *receiptSlots) acquireSlot(ctx context.Context) error {
+// The earliest queueTime gets the next free slot.
+func (s *receiptSlots) acquireSlot(ctx context.Context, queueTime time.Time) error {
+	waiter := s.addWaiter(queueTime)
 	for {
 		startCount := s.answerCount.Load()
 		select {
-		case s.used <- struct{}{}:
+		case <-waiter.granted:
 			return nil
 		case <-ctx.Done():
+			s.removeWaiter(waiter)
 			return nodepool.GetContextError(ctx)
 		case <-time.After(receiptWaitTime):
 		}
 		if s.answerCount.Load()-startCount < receiptRequestsMax {
+			s.removeWaiter(waiter)
 			return fmt.Errorf("%w, or %d earlier ones", errIncompleteReceipt, receiptRequestsMax)
 		}
 	}
 }
 
-func (s *receiptSlots) releaseSlot() { <-s.used }
+func (s *receiptSlots) addWaiter(queueTime time.Time) *slotWaiter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added := &slotWaiter{queueTime: queueTime, granted: make(chan struct{})}
+	index := sort.Search(len(s.waiters), func(index int) bool { return s.waiters[index].queueTime.After(queueTime) })
+	s.waiters = slices.Insert(s.waiters, index, added)
+	s.grantSlots()
+	return added
+}
+
+// removeWaiter also releases a slot that removed has just been granted.
+func (s *receiptSlots) removeWaiter(removed *slotWaiter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.Index(s.waiters, removed); index >= 0 {
+		s.waiters = slices.Delete(s.waiters, index, index+1)
+	} else {
+		s.usedCount--
+		s.grantSlots()
+	}
+}
+
+func (s *receiptSlots) releaseSlot() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.usedCount--
+	s.grantSlots()
+}
+
+// grantSlots needs the mutex.
+func (s *receiptSlots) grantSlots() {
+	for ; s.usedCount < receiptRequestsMax && len(s.waiters) > 0; s.waiters = s.waiters[1:] {
+		s.usedCount++
+		close(s.waiters[0].granted)
+	}
+}

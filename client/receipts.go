@@ -32,6 +32,13 @@ var (
 
 // fetchReceipt returns what the node at index proves about query, after it has waited up to waitTime for part.
 func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query, part api.ReceiptPart, waitTime time.Duration) (*proof.Result, error) {
+	return s.fetchQueuedReceipt(ctx, index, query, part, waitTime, time.Now())
+}
+
+// fetchQueuedReceipt is fetchReceipt for a request that has waited for a slot since queueTime.
+func (s *Sender) fetchQueuedReceipt(
+	ctx context.Context, index int, query proof.Query, part api.ReceiptPart, waitTime time.Duration, queueTime time.Time,
+) (*proof.Result, error) {
 	if s.verifier == nil || (s.chainID.IsEVM() && s.client.evmEndpoint == nil) {
 		return nil, errNoReceipt
 	}
@@ -40,7 +47,7 @@ func (s *Sender) fetchReceipt(ctx context.Context, index int, query proof.Query,
 	ctx, stopWatching := s.client.caller.WatchRequest(ctx, index, min(waitTime, usualWaitTime))
 	defer stopWatching()
 	slots := s.receiptSlots.getSlots(index, part)
-	if err := slots.acquireSlot(ctx); err != nil {
+	if err := slots.acquireSlot(ctx, queueTime); err != nil {
 		return nil, err
 	}
 	defer slots.releaseSlot()
@@ -158,11 +165,16 @@ func (s *Sender) newEvidence(ctx context.Context, result *proof.Result, claimed 
 func (s *Sender) completeEvidence(
 	ctx context.Context, index int, query proof.Query, evidence *verify.Evidence, reportDelay func(api.Settlement),
 ) (lacksReceipts bool, _ error) {
-	includesPayouts := reportDelay != nil
+	includesPayouts, startTime := reportDelay != nil, time.Now()
 	exhaustedNodes, lacksReceipts := map[int]bool{}, true
 	for need, found := evidence.FindNeed(includesPayouts); found; {
 		query.OperationIndex = need.OperationIndex
-		result, err := s.fetchReceipt(ctx, index, query, need.Part, receiptWaitTime)
+		// A batch proves the outcomes of all earlier blocks, so those must not queue behind later ones. Payments have no such order.
+		queueTime := time.Now()
+		if need.Part == api.PartOutcome {
+			queueTime = startTime
+		}
+		result, err := s.fetchQueuedReceipt(ctx, index, query, need.Part, receiptWaitTime, queueTime)
 		if err == nil {
 			evidence.Add(need.OperationIndex, result)
 			previous := need

@@ -63,7 +63,7 @@ type SenderOptions struct {
 	// just used the key. See journal/client-submissions.md.
 	IsKeyShared bool
 	// RequireReceipts verifies every transaction like a payment, so that no node can invent an order's or a cancel's success. It is
-	// off because each call then waits for finality and for custody's next batch, up to ten blocks more. Turn it on if the nodes are
+	// off because each call then waits for finality and for custody's next batch, up to 30 s by default. Turn it on if the nodes are
 	// not yours and a false order would cost you. See journal/client-verification.md.
 	RequireReceipts bool
 	// ReserveSequence, if set, is called before a request is sent as transaction. finalSequence follows the last number of its lane
