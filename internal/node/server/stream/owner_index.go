@@ -3,6 +3,7 @@ package stream
 import (
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/ledger"
 )
@@ -55,15 +56,16 @@ func (x *ownerIndex[T]) locateBucket(hash uint32) *int32 {
 	return &x.firstNumbers[hash&uint32(len(x.firstNumbers)-1)]
 }
 
-// selectRecords returns copies of the records of owner, in their order.
-func (x *ownerIndex[T]) selectRecords(owner ledger.Address) (selected []T) {
+// selectRecords returns copies of the records of owner, in their order. It allocates once, because the block feed waits for it.
+func (x *ownerIndex[T]) selectRecords(owner ledger.Address) []T {
+	var runs [][]T
 	hash := hashOwner(owner)
 	for number := *x.locateBucket(hash); number > 0; number = x.runs[number-1].nextNumber {
 		if run := &x.runs[number-1]; run.hash == hash {
 			if first, second := x.getOwners(&x.records[run.start]); first == owner || second == owner {
-				selected = append(selected, x.records[run.start:run.end]...)
+				runs = append(runs, x.records[run.start:run.end])
 			}
 		}
 	}
-	return selected
+	return slices.Concat(runs...)
 }

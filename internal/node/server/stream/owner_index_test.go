@@ -2,6 +2,7 @@ package stream
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"unsafe"
@@ -26,5 +27,22 @@ func TestOwnerIndexSelectsEachRecordOnceAndInOrder(t *testing.T) {
 		}
 		sizeBytes := cap(index.runs)*int(unsafe.Sizeof(ownerRun{})) + 4*cap(index.firstNumbers)
 		require.Equal(t, true, sizeBytes <= 4+2*40*len(records))
+	}
+}
+
+func TestOwnerIndexCopiesTheSelectedRecordsOnce(t *testing.T) {
+	type quote [200]byte
+	const ladderQuotes, ladderCount = 200, 200
+	records := make([]quote, ladderCount*ladderQuotes)
+	for index := range records {
+		records[index][0] = byte(index / ladderQuotes % 2)
+	}
+	index := indexByOwner(records, func(q *quote) (_, _ ledger.Address) { return ledger.Address{q[0]}, ledger.Address{q[0]} })
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	selected := index.selectRecords(ledger.Address{1})
+	runtime.ReadMemStats(&after)
+	if allocatedBytes, selectedBytes := int(after.TotalAlloc-before.TotalAlloc), len(selected)*len(quote{}); allocatedBytes >= 3*selectedBytes {
+		t.Errorf("selecting %d bytes allocated %d", selectedBytes, allocatedBytes)
 	}
 }
