@@ -20,6 +20,9 @@ const (
 	// the gateway download the ledger's accounts and ask the ledger about each transaction that it holds.
 	gatewayBacklogWeightMax = 1 << 22
 	historyBacklogWeightMax = 1 << 19
+	// gatewayHistoryBacklogWeightMax replaces the history's bound on a gateway, where a lost block also ends every event topic.
+	// It holds 2.5 s of 400,000 quotes a second, which covers the page faults of a growing heap (journal/route-isolation.md).
+	gatewayHistoryBacklogWeightMax = 1 << 21
 	// starvedBacklogWeightMax replaces the history's bound on a signer that is starved and behind. Blocks that wait make it take
 	// new memory for each further one, whose page faults can cost as much as the replay (journal/backpressure.md).
 	starvedBacklogWeightMax = 1 << 16

@@ -186,8 +186,12 @@ func New(options Options) (*Server, error) {
 	s.gateway.IsSyncing = func() bool { return options.Backend.GetStatus().State == api.StateSyncing }
 	s.gateway.IsHalted = func() bool { return options.Backend.GetStatus().State == api.StateHalted }
 	s.gatewayBlocks = s.feed.Subscribe(gatewayBacklogWeightMax)
+	historyWeightMax := historyBacklogWeightMax
+	if options.IsGateway {
+		historyWeightMax = gatewayHistoryBacklogWeightMax
+	}
 	// Outcomes are more urgent, and a client that finds its transaction in the history must also find its effect on the wallet.
-	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyBacklogWeightMax)
+	s.historyBlocks = s.gatewayBlocks.Handled.Subscribe(historyWeightMax)
 	s.quoteBlocks = s.feed.Subscribe(0)
 	s.inclusions = prover.NewInclusions(network, &s.recentBlocks)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())

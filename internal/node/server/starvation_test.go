@@ -42,3 +42,20 @@ func TestStarvedSignerKeepsFewBlocksInMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayKeepsTheLargeBlocksThatWaitForItsHistory(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		const blockCount, orderEventsPerBlock = 10, 200_000
+		n.options.IsGateway = true
+		gateway, firstHeight := require.Value(New(n.options)), n.Height()+1
+		go gateway.trackTransactions(t.Context())
+		for range blockCount {
+			block := *n.ApplyBlock()
+			block.OperationCount = orderEventsPerBlock
+			gateway.PublishBlock(&block)
+			synctest.Wait()
+		}
+		oldest, _ := gateway.historyBlocks.Next(t.Context())
+		require.Equal(t, firstHeight, oldest.Height)
+	})
+}
