@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"math"
 	"net/http"
@@ -29,6 +30,10 @@ const (
 	// waitOutcomesPerRequest converts a client's request rate to the operations' outcomes that its waits may report. A wait
 	// costs one request, but many can name the same transaction of 2,048 operations.
 	waitOutcomesPerRequest = 100
+	// streamBytesPerRequest converts a client's request rate to the JSON text that its streams may get. The default is half of 1 Gbit/s.
+	streamBytesPerRequest = 320_000
+	// streamBurstBytes is small, because other clients wait for the processor and the link while it is written.
+	streamBurstBytes = 2 * api.StreamUpdateBytesMax
 	// costValueRead lets each of a client's subscribersPerClientMax pages have two changed topics in every block of any profile.
 	costValueRead = 2
 	// uploadBytesMax bounds the bodies of all requests in progress.
@@ -60,6 +65,8 @@ type clientLimits struct {
 	requestRate, waitOutcomeRate clientRate
 	// valueRate limits the reads that a client's portfolio and history topics cause after their first.
 	valueRate clientRate
+	// streamRate limits the bytes that all stream connections of a client get.
+	streamRate clientRate
 	// subscribers and waits count each client's stream connections and waiting requests, and never evict one.
 	subscribers, waits *httpserve.Budget
 	allSubscribers     *semaphore.Weighted
@@ -75,17 +82,25 @@ type clientRate struct {
 }
 
 func newClientRate(perSecond, burstMin int) clientRate {
-	newLimiter := func(perSecond int) *httpserve.RateLimiter {
-		return httpserve.NewRateLimiter(float64(perSecond), max(burstSeconds*perSecond, burstMin))
+	return newClientRateWithBurst(perSecond, max(burstSeconds*perSecond, burstMin), max(burstSeconds*perSecond*sharedAddressFactor, burstMin))
+}
+
+func newClientRateWithBurst(perSecond, burst, sharedBurst int) clientRate {
+	return clientRate{
+		single: httpserve.NewRateLimiter(float64(perSecond), burst), burst: burst,
+		shared: httpserve.NewRateLimiter(float64(perSecond)*sharedAddressFactor, sharedBurst),
 	}
-	return clientRate{single: newLimiter(perSecond), shared: newLimiter(perSecond * sharedAddressFactor), burst: max(burstSeconds*perSecond, burstMin)}
+}
+
+func (r clientRate) getLimiter(sender client) *httpserve.RateLimiter {
+	if sender.isShared {
+		return r.shared
+	}
+	return r.single
 }
 
 func (r clientRate) tryCharge(sender client, cost int) bool {
-	if sender.isShared {
-		return r.shared.Allow(sender.key, cost)
-	}
-	return r.single.Allow(sender.key, cost)
+	return r.getLimiter(sender).Allow(sender.key, cost)
 }
 
 func newClientLimits(options Options, profile ledger.Profile) *clientLimits {
@@ -96,6 +111,7 @@ func newClientLimits(options Options, profile ledger.Profile) *clientLimits {
 		requestRate:     newClientRate(rate, requestBurstMin),
 		valueRate:       newClientRate(rate*int(profile.CountBlocks(ledger.DefaultIntervalMs)), costMax),
 		waitOutcomeRate: newClientRate(rate*waitOutcomesPerRequest, ledger.OperationsMax),
+		streamRate:      newClientRateWithBurst(rate*streamBytesPerRequest, streamBurstBytes, streamBurstBytes*sharedAddressFactor),
 		subscribers:     httpserve.NewBudget(math.MaxInt),
 		waits:           httpserve.NewBudget(math.MaxInt),
 		uploads:         httpserve.NewBudget(uploadBytesMax),
@@ -152,6 +168,11 @@ func (l *clientLimits) chargeClient(sender client, cost int) error {
 // ladders can exceed the burst, and then takes all of it.
 func (l *clientLimits) chargeOutcomes(sender client, outcomeCount int) bool {
 	return l.waitOutcomeRate.tryCharge(sender, min(outcomeCount, l.waitOutcomeRate.burst))
+}
+
+// waitForStreamRate returns once the streams of recipient may get byteCount more bytes, or with an error once ctx has ended.
+func (l *clientLimits) waitForStreamRate(ctx context.Context, recipient client, byteCount int) error {
+	return l.streamRate.getLimiter(recipient).Wait(ctx, recipient.key, byteCount)
 }
 
 func (c client) scaleLimit(limit int) int {

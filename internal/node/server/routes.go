@@ -118,6 +118,9 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 		return nil //nolint:nilerr // Accept has answered.
 	}
 	connection.ChargeRecords = func(recordCount int) error { return s.limits.chargeClient(sender, recordCount/resumedRecordsPerCost) }
+	connection.ChargeBytes = func(ctx context.Context, byteCount int) error {
+		return s.limits.waitForStreamRate(ctx, sender, byteCount)
+	}
 	connection.Account = workAccount{s.work, sender}
 	// Returning frees the stack, the buffers and the headers of the request.
 	go panics.CatchAndLog(s.options.Logger, "serve a stream", func() {

@@ -214,3 +214,17 @@ func TestStreamOutlivesContextOfItsRequest(t *testing.T) {
 	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicBlocks})
 	require.Equal(t, api.MessageSubscribed, stream.readMessage().Type)
 }
+
+func TestStreamChargesItsClientForTheBytesOfLargeUpdates(t *testing.T) {
+	n := startTestNode(t)
+	n.server.limits.streamRate = newClientRateWithBurst(0, streamBurstBytes, streamBurstBytes)
+	stream := n.openStream()
+	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicAccountPrefix + seller.String()})
+	require.Equal(t, api.MessageSubscribed, stream.readMessage().Type)
+	stream.connection.SetReadLimit(api.StreamUpdateBytesMax)
+	n.publishBlock(n.NewOperations(seller, newLadders(2)...))
+	orderCount := len(stream.readMessage().Account.Orders)
+	loopback := client{key: "127.0.0.1", isShared: true}
+	require.Equal(t, false, n.server.limits.streamRate.tryCharge(loopback, streamBurstBytes-100*orderCount))
+	require.Equal(t, true, n.server.limits.streamRate.tryCharge(loopback, streamBurstBytes-api.StreamUpdateBytesMax))
+}

@@ -1,6 +1,7 @@
 package httpserve
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -35,6 +36,15 @@ func NewRateLimiter(ratePerSecond float64, burst int, trustedProxies ...netip.Pr
 
 // Allow takes cost tokens from key's bucket and reports whether it had them.
 func (l *RateLimiter) Allow(key string, cost int) bool {
+	return l.getBucket(key).AllowN(time.Now(), cost)
+}
+
+// Wait takes cost tokens, or at most the burst, from key's bucket as soon as it has them. It fails only if ctx ends before that.
+func (l *RateLimiter) Wait(ctx context.Context, key string, cost int) error {
+	return l.getBucket(key).WaitN(ctx, min(cost, l.burst))
+}
+
+func (l *RateLimiter) getBucket(key string) *rate.Limiter {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	bucket, found := l.buckets.Get(key)
@@ -42,7 +52,7 @@ func (l *RateLimiter) Allow(key string, cost int) bool {
 		bucket = rate.NewLimiter(rate.Limit(l.ratePerSecond), l.burst)
 		l.buckets.Add(key, bucket)
 	}
-	return bucket.AllowN(time.Now(), cost)
+	return bucket
 }
 
 // ChargeRequest takes cost tokens from the bucket of request's client. If they are not there, it

@@ -12,7 +12,11 @@ import (
 const (
 	// queuedMessagesMax leaves room to resume every topic from the start of the window.
 	queuedMessagesMax = topicsPerSubscriberMax * (windowBlocksMax + 32)
-	writeTimeout      = 15 * time.Second
+	// queuedBytesMax also bounds the messages of shared topics, which count toward no subscriber's memory.
+	queuedBytesMax = memoryBytesMax
+	writeTimeout   = 15 * time.Second
+	// A write of at most freeWriteBytesMax is not charged, so it never waits for its client's other connections.
+	freeWriteBytesMax = 16 << 10
 	// backlogMessagesMin is the length of a queue from which books and values are conflated. It exceeds what a fork sends a page.
 	backlogMessagesMin = 32
 )
@@ -26,12 +30,12 @@ func (h *Hub) queueMessage(s *subscriber, text []byte) {
 
 // queueOutgoing never blocks. If the queue is full, it ends the connection. The caller holds h.mutex.
 func (h *Hub) queueOutgoing(s *subscriber, message outgoingMessage) {
-	s.hasOverflowed = s.hasOverflowed || len(s.queue) == queuedMessagesMax
+	s.hasOverflowed = s.hasOverflowed || len(s.queue) == queuedMessagesMax || s.queuedBytes > queuedBytesMax
 	if s.hasOverflowed {
 		s.disconnect(ErrSlowSubscriber)
 		return
 	}
-	s.queue = append(s.queue, message)
+	s.queue, s.queuedBytes = append(s.queue, message), s.queuedBytes+message.getSize()
 	s.chargeMemory(message.getMemoryBytes())
 	switch {
 	case s.isScheduled:
@@ -47,7 +51,11 @@ func (s *subscriber) dropStates(topicName string) bool {
 	length := len(s.queue)
 	if length >= backlogMessagesMin {
 		s.queue = slices.DeleteFunc(s.queue, func(m outgoingMessage) bool {
-			return m.shared != nil && m.shared.isState && m.shared.topicName == topicName
+			isDropped := m.shared != nil && m.shared.isState && m.shared.topicName == topicName
+			if isDropped {
+				s.queuedBytes -= m.getSize()
+			}
+			return isDropped
 		})
 	}
 	return len(s.queue) < length
@@ -84,7 +92,7 @@ func (h *Hub) scheduleDelivery(s *subscriber) {
 	}
 }
 
-// takeMessages removes the messages of one write from the queue, which is not empty. Their size has a bound, so
+// takeMessages removes the messages of one write from the queue. Their size has a bound, so
 // that writeTimeout asks for a fixed rate, and so that a pong does not wait behind a long update.
 func (s *subscriber) takeMessages() []outgoingMessage {
 	byteCount := 0
@@ -92,13 +100,13 @@ func (s *subscriber) takeMessages() []outgoingMessage {
 		if byteCount += message.getSize(); index > 0 && byteCount > api.StreamUpdateBytesMax {
 			messages := slices.Clone(s.queue[:index])
 			clear(s.queue[:index])
-			s.queue = s.queue[index:]
+			s.queue, s.queuedBytes = s.queue[index:], s.queuedBytes-(byteCount-message.getSize())
 			s.hasBacklog.Store(true)
 			return messages
 		}
 	}
 	messages := s.queue
-	s.queue = nil
+	s.queue, s.queuedBytes = nil, 0
 	return messages
 }
 
@@ -160,7 +168,17 @@ func (h *Hub) renderAndWrite(s *subscriber, messages []outgoingMessage) (err err
 	return s.writeWithTimeout(batch)
 }
 
+// writeWithTimeout first waits for the client's rate of bytes, which does not count toward writeTimeout.
 func (s *subscriber) writeWithTimeout(messages []outgoingMessage) error {
+	byteCount := 0
+	for _, message := range messages {
+		byteCount += len(message.text)
+	}
+	if byteCount > freeWriteBytesMax {
+		if err := s.chargeBytes(byteCount); err != nil {
+			return err
+		}
+	}
 	timeout := time.AfterFunc(writeTimeout, func() { s.disconnect(ErrSlowSubscriber) })
 	defer timeout.Stop()
 	defer s.hasWritten.Store(true)

@@ -36,6 +36,7 @@ type subscriber struct {
 	allowRead          func() bool
 	account            WorkAccount
 	chargeRecords      func(recordCount int) error
+	chargeBytes        func(byteCount int) error
 	acceptsDifferences *atomic.Bool
 	reservation        *httpserve.Reservation
 	// hasWritten is set by each delivery, and cleared when a ping is due.
@@ -48,6 +49,8 @@ type subscriber struct {
 	// watches holds the function that ends each subscription to a transaction, by topic name.
 	watches map[string]context.CancelFunc
 	queue   []outgoingMessage
+	// queuedBytes is the sum of getSize over queue.
+	queuedBytes int
 	// memoryBytes is the size of reservation.
 	memoryBytes int
 	// screenValueCount counts the channels that are isScreenValue.
@@ -61,7 +64,7 @@ type subscriber struct {
 func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([]outgoingMessage) error) *subscriber {
 	return &subscriber{
 		writeMessages: writeMessages, disconnect: disconnect, allowRead: func() bool { return true }, acceptsDifferences: new(atomic.Bool),
-		chargeRecords: func(int) error { return nil }, account: freeAccount{},
+		chargeRecords: func(int) error { return nil }, chargeBytes: func(int) error { return nil }, account: freeAccount{},
 		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
 	}
 }
@@ -79,6 +82,7 @@ func (h *Hub) ServeConnection(ctx context.Context, connection *Connection, watch
 	s := newSubscriber(disconnect, connection.writeMessages)
 	s.watchTransaction, s.allowRead, s.acceptsDifferences = watchTransaction, connection.allowRead, &connection.acceptsDifferences
 	s.chargeRecords, s.account = connection.ChargeRecords, connection.Account
+	s.chargeBytes = func(byteCount int) error { return connection.ChargeBytes(ctx, byteCount) }
 	h.reserveMemory(s, connection.clientKey)
 	defer s.reservation.Release()
 	defer h.removeSubscriber(s)

@@ -222,4 +222,6 @@ func (h *Hub) removeSubscriber(s *subscriber) {
 	for topicName := range s.channels {
 		h.removeSubscription(s, topicName)
 	}
+	// The timer of the next ping keeps s alive, but its messages no longer count toward the memory budget.
+	s.queue, s.queuedBytes = nil, 0
 }
