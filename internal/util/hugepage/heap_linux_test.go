@@ -55,3 +55,20 @@ func TestPopulateStopsAtItsTargetAndKeepsTheContent(t *testing.T) {
 	}
 	require.Equal(t, []byte{2, 1}, []byte{memory[0], memory[pieceBytes]})
 }
+
+func TestOnlyALargeHeapIsPrefaulted(t *testing.T) {
+	memory := require.Value(unix.Mmap(-1, 0, pieceBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON))
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	piece := newResidentRange([]uintptr{uintptr(unsafe.Pointer(&memory[0]))})
+	measureAbsentBytes := func(goalBytes int) int {
+		err := piece.prefaultGoal(t.Context(), goalBytes)
+		if errors.Is(err, unix.EINVAL) {
+			t.Skip("this kernel lacks MADV_POPULATE_WRITE")
+		}
+		require.NoError(t, err)
+		require.NoError(t, piece.readResidency(piece.addresses[0]))
+		return countAbsentPages(piece.residency) * os.Getpagesize()
+	}
+	require.Equal(t, pieceBytes, measureAbsentBytes(prefaultGoalBytesMin-1))
+	require.Equal(t, 0, measureAbsentBytes(prefaultGoalBytesMin))
+}

@@ -17,6 +17,8 @@ const (
 	prefaultInterval = time.Second
 	// prefaultStepBytes is one huge page. The kernel holds the lock of the address space during a step.
 	prefaultStepBytes = 2 << 20
+	// A heap whose goal is below prefaultGoalBytesMin takes few faults, and one machine may run many such nodes.
+	prefaultGoalBytesMin = 128 << 20
 )
 
 // PrefaultHeap keeps as much of the range of AdviseHeap resident as the heap will use before its next collection, until ctx ends.
@@ -28,7 +30,7 @@ func PrefaultHeap(ctx context.Context) {
 	AdviseHeap()
 	heap := newResidentRange(pieceAddresses)
 	for len(pieceAddresses) > 0 && wait.Sleep(ctx, prefaultInterval) {
-		if heap.populate(ctx, computeHeapGoalBytes()) != nil {
+		if heap.prefaultGoal(ctx, computeHeapGoalBytes()) != nil {
 			return
 		}
 	}
@@ -53,6 +55,14 @@ type residentRange struct {
 
 func newResidentRange(addresses []uintptr) residentRange {
 	return residentRange{addresses, make([]byte, pieceBytes/os.Getpagesize())}
+}
+
+// prefaultGoal is populate for a heap with goalBytes. It does nothing below prefaultGoalBytesMin.
+func (r residentRange) prefaultGoal(ctx context.Context, goalBytes int) error {
+	if goalBytes < prefaultGoalBytesMin {
+		return nil
+	}
+	return r.populate(ctx, goalBytes)
 }
 
 // populate makes pages resident until targetBytes are, without changing their content. It starts at the lowest address, as the runtime's allocator does.
