@@ -46,9 +46,12 @@ func (n *testNetwork) startProxy(handlers map[string]http.HandlerFunc) string {
 }
 
 // startLaterEpochProxy returns the URL of an endpoint that is n's ledger, but shows a head of epoch 1 at height.
-func (n *testNetwork) startLaterEpochProxy(height uint64) string {
+func (n *testNetwork) startLaterEpochProxy(height uint64) string { return n.startHeadProxy(1, height) }
+
+// startHeadProxy returns the URL of an endpoint that reports a signed head at height in epoch.
+func (n *testNetwork) startHeadProxy(epoch, height uint64) string {
 	info := require.Value(n.ledger.Client.GetInfo(n.t.Context()))
-	head := ledger.Block{Header: ledger.Header{Height: height, Branch: ledger.ComputeFirstBranch(1)}}
+	head := ledger.Block{Header: ledger.Header{Height: height, Branch: ledger.ComputeFirstBranch(epoch)}}
 	info.SignedHead = head.Sign(n.genesis.ChainID, replaytest.ProducerKey())
 	info.Head = ledger.BlockRef{Height: height, Hash: head.ComputeHash(n.genesis.ChainID)}
 	return n.startProxy(map[string]http.HandlerFunc{

@@ -119,7 +119,7 @@ func (n *node) createParts() error {
 	n.steps.follower = n.steps.createFollower(verifier)
 	n.status.isLedgerUnreachable = n.steps.follower.IsLedgerUnreachable
 	n.status.getEndpointHeight = func() uint64 { return n.steps.follower.GetHeights().Endpoint }
-	n.status.getLedgerEpoch = func() uint64 { return n.steps.follower.GetHeights().Epoch }
+	n.status.getDeliveryHeights = n.steps.follower.GetHeights
 	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
 	n.prices, err = newPriceSources(n.Config.Price, func() (*protocol.Catalog, bool) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -8,13 +9,19 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 // The state of a node that starts with an empty data directory is provisional until the node first becomes live. It has
-// attested and served nothing, and all its blocks came from others. So a later epoch that lacks them needs no halt.
+// attested and served nothing. So a later epoch that lacks blocks which only its peers have shown needs no halt.
 
 // abandonedStateError ends a run whose provisional state has blocks that the ledger abandoned before epoch.
-type abandonedStateError struct{ epoch uint64 }
+type abandonedStateError struct {
+	epoch uint64
+	// heads are the newest of those blocks.
+	heads ledgerapi.SignedHeads
+}
 
 func (e *abandonedStateError) Error() string {
 	return fmt.Sprintf("the node has copied blocks that the ledger's epoch %d lacks", e.epoch)
@@ -50,7 +57,8 @@ func repeatAbandonedRuns(options Options, run func(Options) error) error {
 		if !found {
 			return err
 		}
-		options.Logger.Warn("starting again with an empty data directory", "reason", err)
+		heads, _ := json.Marshal(abandoned.heads) // It holds only byte slices.
+		options.Logger.Error("starting again with an empty data directory", "reason", err, "discarded_heads", string(heads))
 		if err := clearDataDirectory(options.Config.DataDirectory); err != nil {
 			return fmt.Errorf("empty data_directory: %w", err)
 		}
@@ -71,16 +79,18 @@ func (r *stepRunner) fixStartHeight() {
 }
 
 // abandonProvisionalState reports whether current is a halt that only ends this run. A conflict within one epoch remains a halt,
-// because no operator has decided it. The caller is a step.
+// because no operator has decided it. So does the loss of a final block that an endpoint has shown in this run, because the ledger
+// may have resumed by itself, and no other node may have the proof. The caller is a step.
 func (p *statusPublisher) abandonProvisionalState(source *controller.Controller, current controller.Status) bool {
 	p.hasBeenLive = p.hasBeenLive || current.State == controller.Live
 	if !p.isProvisional || p.hasBeenLive || current.Halt == nil || current.Halt.Reason != controller.HaltFinalFork {
 		return false
 	}
-	epoch := p.getLedgerEpoch()
-	if epoch <= max(source.GetHeads().GetLast().GetEpoch(), p.Config.EpochMin) {
+	heights, heads := p.getDeliveryHeights(), source.GetHeads()
+	hasEndpointShownLostBlock := heights.EarlierEndpoint >= min(current.Final.Height, heights.Proof+ledger.FinalityDepth)
+	if hasEndpointShownLostBlock || heights.Epoch <= max(heads.GetLast().GetEpoch(), p.Config.EpochMin) {
 		return false
 	}
-	p.tasks.Go(func() error { return &abandonedStateError{epoch} })
+	p.tasks.Go(func() error { return &abandonedStateError{heights.Epoch, heads.SignedHeads} })
 	return true
 }

@@ -131,6 +131,37 @@ func TestEmptiedNodeThatHasBeenLiveHaltsForALoss(t *testing.T) {
 	require.Equal(t, 1, int(runCount.Load()))
 }
 
+func TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ shownHeight, proofHeight uint64 }{
+		"above the node's final block": {40, 3}, "only the peer has the later blocks": {6, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startNetwork(t, 2)
+			network.produceBlocks(10)
+			network.waitForAgreement(network.nodes...)
+			node := network.nodes[1]
+			node.stop()
+			node.config.DataDirectory = t.TempDir()
+			// The endpoint's head is far above or below the peer's, so the node keeps syncing.
+			var infoURL atomic.Pointer[string]
+			var queryCount atomic.Int32
+			infoURL.Store(new(network.startHeadProxy(0, test.shownHeight)))
+			runCount := network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
+				queryCount.Add(1)
+				forwardRequest(writer, request, *infoURL.Load())
+			}}))
+			node.setFaults(fault.Settings{})
+			waittest.WaitUntil(t, "the node has probed the endpoint", func() bool { return queryCount.Load() >= 5 })
+			require.Equal(t, api.StateSyncing, node.getStatus().State)
+			infoURL.Store(new(network.startLaterEpochProxy(test.proofHeight)))
+			waittest.WaitUntil(t, "the node has seen the later epoch", func() bool { return runCount.Load() > 1 || node.getStatus().State == api.StateHalted })
+			require.Equal(t, 1, int(runCount.Load()))
+		})
+	}
+}
+
 func TestEmptiedNodeAheadOfItsEndpointBecomesLiveOnceThatHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, 2)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
+	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
@@ -23,7 +24,7 @@ type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
 	getEndpointHeight   func() uint64
-	getLedgerEpoch      func() uint64
+	getDeliveryHeights  func() delivery.Heights
 	getDeliveryDelay    func() time.Duration
 	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
 	hasFrozenState bool

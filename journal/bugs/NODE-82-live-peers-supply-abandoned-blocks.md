@@ -45,3 +45,14 @@
 - **What remains:** A node that is restarted in between halts, as does one that first sees the new epoch at one of its top two heights and so becomes live.
 - **Tests:** Those of `provisional_test.go`, `TestStartingNodeSignsNothingBetweenALaterEpochsHeightAndItsHeader`
   and `node82_peers_on_abandoned_branch.py --before-ledger`.
+
+## The provisional state's regression
+
+A model that tested it paused a new node at block 405 of 1,002, which it was reading from the ledger. The ledger and all signers returned from backups of block 184, and resumed without any flag.
+The node had the only proof of that loss. It deleted it and became live, against N6. 699c950e halted.
+
+- **Cause:** A later epoch does not imply that an operator has abandoned anything.
+- **Fix:** The node halts if an endpoint had shown, in an earlier epoch, its final block or a head at which a lost block is final. A node that starts after the loss sees neither.
+  Before it discards anything, it logs its signed heads as an error.
+- **What remains:** A node that has heard only from peers cannot tell the two cases apart. It starts again, and only its log keeps the proof.
+- **Test:** `TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown`.
