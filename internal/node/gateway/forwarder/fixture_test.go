@@ -55,6 +55,8 @@ type fixture struct {
 	fault       linkFault
 	extraDelay  time.Duration
 	statusDelay time.Duration
+	// jitterDelay is added to three of four round trips.
+	jitterDelay time.Duration
 	// serviceTime is what each transaction takes of the ledger's processor, which is busy until idleTime.
 	serviceTime time.Duration
 	idleTime    time.Time
@@ -117,7 +119,9 @@ func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledge
 	})
 	wait.Sleep(ctx, serviceDelay)
 	f.useLedger(func() {
-		f.arrivals, f.batchCount = append(f.arrivals, transactions...), f.batchCount+1
+		if f.arrivals, f.batchCount = append(f.arrivals, transactions...), f.batchCount+1; f.batchCount%4 != 0 {
+			extraDelay += f.jitterDelay
+		}
 		switch f.fault {
 		case noFault:
 			results = f.ledger.SubmitTrusted(transactions...)

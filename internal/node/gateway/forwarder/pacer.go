@@ -22,6 +22,9 @@ const (
 	// The baseline is the least round trip of the last one to two times baselinePeriodCount periods.
 	baselinePeriodCount = 20
 	noBaseline          = time.Duration(math.MaxInt64)
+	// A queue would shrink or grow under the limit. So if the median round trips of steadyPeriodCount limited periods differ by at most
+	// half of delayTarget, the route has become longer, and their least round trip is the baseline.
+	steadyPeriodCount = 3
 	// An answer waits for the node's own processor about localWaitCount times, which says nothing about the ledger.
 	localWaitCount = 3
 
@@ -39,9 +42,13 @@ const (
 	decreaseGain      = 0.05
 	// A decrease starts from at most answerRateMargin times the answered rate. Without the margin, the noise of that rate would only lower the limit.
 	answerRateMargin = 1.2
-	// A period with more than delayTarget adds congestionScoreStep to the score. One with less than a quarter of it takes 1 away.
-	congestionScoreStep = 3
-	congestionScoreMax  = 16
+	// A period with more than delayTarget adds congestionScoreStep to the score. One with less than a quarter of it takes 1 away,
+	// as does any other after punctualPeriodCountMin in a row, because the jitter of a route can exceed that quarter.
+	congestionScoreStep    = 3
+	congestionScoreMax     = 16
+	punctualPeriodCountMin = 8
+	// sendTimesMax bounds pacer.sendTimes while every batch fails.
+	sendTimesMax = 64
 )
 
 // pacer limits the rate of submissions while the ledger's answers show that they wait there. The orders then wait in the
@@ -54,6 +61,11 @@ type pacer struct {
 	baselines   [2]time.Duration
 	resetTime   time.Time
 	periodCount int
+	// delayedPeriods holds the latest limited periods in a row whose delay exceeded delayTarget, up to steadyPeriodCount.
+	delayedPeriods []periodRoundTrips
+	// sendTimes lists the batches after the newest one that has had an answer, which took lastRoundTrip.
+	sendTimes     []time.Time
+	lastRoundTrip time.Duration
 
 	// The current period has these answers, and has sent sentBytes.
 	periodStartTime                       time.Time
@@ -67,6 +79,8 @@ type pacer struct {
 
 	// congestedPeriodCount counts the latest periods in a row whose delay exceeded onsetDelayRatio times delayTarget.
 	congestedPeriodCount int
+	// punctualPeriodCount counts those whose delay was within delayTarget.
+	punctualPeriodCount int
 	// busyPeriodCount counts the periods since the last that was idle, or since resetTime.
 	busyPeriodCount int
 	// congestionScore is 0 unless bytesPerSecond is in force. That rises by one part in congestionScore in a period without delay,
@@ -80,6 +94,8 @@ type pacer struct {
 	// probeRatio is the part by which the next period may raise bytesPerSecond.
 	probeRatio float64
 }
+
+type periodRoundTrips struct{ least, median time.Duration }
 
 func newPacer(limits limits) pacer {
 	return pacer{period: limits.pacingPeriod, delayTarget: limits.ledgerDelayTarget, baselines: [2]time.Duration{noBaseline, noBaseline}}
@@ -96,23 +112,50 @@ type allowance struct {
 }
 
 // refillAllowance lets aged lanes exceed the rate, but not the window, so that nothing accumulates at a ledger which has slowed further.
-func (p *pacer) refillAllowance(now time.Time) allowance {
+func (p *pacer) refillAllowance(now time.Time, isCatchingUp bool) allowance {
 	if !p.isLimiting() {
-		return allowance{math.MaxInt, math.MaxInt}
+		roomBytes := math.MaxInt
+		// A limit starts only after some late answers, and cancels would wait behind all that is sent until then.
+		if !isCatchingUp && p.isLedgerOverdue(now) {
+			roomBytes = p.computeWindowRoom(p.answerRate)
+		}
+		return allowance{roomBytes, roomBytes}
 	}
 	p.allowanceBytes = min(p.allowanceBytes+p.bytesPerSecond*now.Sub(p.refillTime).Seconds(), 2*p.bytesPerSecond*pacedBatchInterval.Seconds())
 	p.refillTime = now
+	roomBytes := p.computeWindowRoom(p.bytesPerSecond)
+	return allowance{bytes: min(int(p.allowanceBytes), roomBytes), agedBytes: roomBytes}
+}
+
+// computeWindowRoom returns the bytes that may still be sent to a ledger which answers bytesPerSecond.
+func (p *pacer) computeWindowRoom(bytesPerSecond float64) int {
 	windowDuration := severeDelayRatio * p.delayTarget
 	if baseline := p.getBaseline(); baseline != noBaseline {
 		windowDuration += baseline
 	}
-	roomBytes := int(p.bytesPerSecond*windowDuration.Seconds()) - p.inFlightBytes
-	return allowance{bytes: min(int(p.allowanceBytes), roomBytes), agedBytes: roomBytes}
+	return int(max(bytesPerSecond, pacedBytesPerSecondMin)*windowDuration.Seconds()) - p.inFlightBytes
+}
+
+// isLedgerOverdue reports whether the last answer, or the next, has the delay of an onset.
+func (p *pacer) isLedgerOverdue(now time.Time) bool {
+	roundTrip := p.lastRoundTrip
+	if len(p.sendTimes) > 0 {
+		roundTrip = max(roundTrip, now.Sub(p.sendTimes[0]))
+	}
+	return p.busyPeriodCount >= warmUpPeriodCount && p.computeDelay(roundTrip) > onsetDelayRatio*p.delayTarget
+}
+
+// computeDelay returns the part of roundTrip that was spent waiting at the ledger.
+func (p *pacer) computeDelay(roundTrip time.Duration) time.Duration {
+	return max(0, max(0, roundTrip-p.getBaseline())-localWaitCount*p.inputDelaySum/time.Duration(max(1, p.inputDelayCount)))
 }
 
 func (p *pacer) recordBatch(sent *batch) {
 	p.sentBytes, p.inFlightBytes = p.sentBytes+sent.workBytes, p.inFlightBytes+sent.workBytes
 	p.allowanceBytes = max(p.allowanceBytes-float64(sent.workBytes), -p.bytesPerSecond*p.period.Seconds())
+	if len(p.sendTimes) < sendTimesMax {
+		p.sendTimes = append(p.sendTimes, sent.sendTime)
+	}
 }
 
 func (p *pacer) recordInputDelay(delay time.Duration) {
@@ -122,27 +165,32 @@ func (p *pacer) recordInputDelay(delay time.Duration) {
 // resetBaseline must follow each change of the path to the ledger's leader.
 func (p *pacer) resetBaseline(now time.Time) {
 	p.baselines, p.resetTime, p.roundTrips = [2]time.Duration{noBaseline, noBaseline}, now, p.roundTrips[:0]
-	p.busyPeriodCount = 0
+	p.busyPeriodCount, p.delayedPeriods = 0, nil
 }
 
 // recordAnswer also ends the period if that is due, so a silent ledger changes nothing.
 func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) {
 	p.answeredBytes, p.urgentBytes = p.answeredBytes+answered.workBytes, p.urgentBytes+answered.urgentBytes
+	roundTrip := now.Sub(answered.sendTime)
+	if len(p.sendTimes) > 0 && !p.sendTimes[0].After(answered.sendTime) {
+		p.sendTimes = slices.DeleteFunc(p.sendTimes, func(sendTime time.Time) bool { return !sendTime.After(answered.sendTime) })
+		p.lastRoundTrip = roundTrip
+	}
 	if answered.sendTime.Before(p.resetTime) {
 		return
 	}
-	roundTrip := now.Sub(answered.sendTime)
 	p.roundTrips, p.baselines[0] = append(p.roundTrips, roundTrip), min(p.baselines[0], roundTrip)
 	elapsed := now.Sub(p.periodStartTime)
 	if elapsed < p.period {
 		return
 	}
 	slices.Sort(p.roundTrips)
-	delay := p.roundTrips[(len(p.roundTrips)-1)/2] - p.getBaseline()
-	delay = max(0, delay-localWaitCount*p.inputDelaySum/time.Duration(max(1, p.inputDelayCount)))
+	median := p.roundTrips[(len(p.roundTrips)-1)/2]
+	p.followLongerRoute(periodRoundTrips{p.roundTrips[0], median})
+	delay := p.computeDelay(median)
 	p.answerRate += (float64(p.answeredBytes)/elapsed.Seconds() - p.answerRate) / 2
 	p.urgentRate += (float64(p.urgentBytes)/elapsed.Seconds() - p.urgentRate) / 2
-	p.updateLimit(float64(delay)/float64(p.delayTarget), float64(p.sentBytes)/elapsed.Seconds(), isCatchingUp)
+	p.updateLimit(float64(delay)/float64(p.delayTarget), float64(p.sentBytes)/elapsed.Seconds(), int(elapsed/p.period), isCatchingUp)
 	if p.periodCount++; p.periodCount%baselinePeriodCount == 0 {
 		p.baselines = [2]time.Duration{noBaseline, p.baselines[0]}
 	}
@@ -150,13 +198,33 @@ func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) 
 	p.periodStartTime, p.roundTrips, p.answeredBytes, p.urgentBytes, p.sentBytes = now, p.roundTrips[:0], 0, 0, 0
 }
 
-// updateLimit follows a period whose median round trip exceeded the baseline by delayRatio times delayTarget.
-func (p *pacer) updateLimit(delayRatio, sendRate float64, isCatchingUp bool) {
+// followLongerRoute raises the baseline if the limit has no effect on the delay.
+func (p *pacer) followLongerRoute(ended periodRoundTrips) {
+	if !p.isLimiting() || p.computeDelay(ended.median) <= p.delayTarget {
+		p.delayedPeriods = nil
+		return
+	}
+	p.delayedPeriods = append(p.delayedPeriods[max(0, len(p.delayedPeriods)+1-steadyPeriodCount):], ended)
+	least, medianMin, medianMax := ended.least, ended.median, ended.median
+	for _, delayed := range p.delayedPeriods {
+		least, medianMin, medianMax = min(least, delayed.least), min(medianMin, delayed.median), max(medianMax, delayed.median)
+	}
+	if len(p.delayedPeriods) == steadyPeriodCount && medianMax-medianMin <= p.delayTarget/2 {
+		p.baselines = [2]time.Duration{least, least}
+	}
+}
+
+// updateLimit follows a period whose median round trip exceeded the baseline by delayRatio times delayTarget. For lack of
+// answers, it may have lasted several periods, which elapsedPeriodCount counts.
+func (p *pacer) updateLimit(delayRatio, sendRate float64, elapsedPeriodCount int, isCatchingUp bool) {
 	if p.busyPeriodCount++; sendRate < pacedBytesPerSecondMin && p.congestedPeriodCount == 0 {
 		p.busyPeriodCount = 0
 	}
 	if p.congestedPeriodCount++; delayRatio <= onsetDelayRatio || p.busyPeriodCount <= warmUpPeriodCount {
 		p.congestedPeriodCount = 0
+	}
+	if p.punctualPeriodCount += elapsedPeriodCount; delayRatio > 1 {
+		p.punctualPeriodCount = 0
 	}
 	p.probeRatio = 0
 	switch {
@@ -177,8 +245,8 @@ func (p *pacer) updateLimit(delayRatio, sendRate float64, isCatchingUp bool) {
 	default:
 		p.probeRatio = (1 - delayRatio) / float64(p.congestionScore)
 		p.bytesPerSecond = max(p.bytesPerSecond, min(p.bytesPerSecond*(1+p.probeRatio), 2*sendRate))
-		if 4*delayRatio < 1 {
-			p.congestionScore--
+		if 4*delayRatio < 1 || p.punctualPeriodCount > punctualPeriodCountMin {
+			p.congestionScore = max(0, p.congestionScore-elapsedPeriodCount)
 		}
 	}
 	p.bytesPerSecond = max(p.bytesPerSecond, p.urgentRate+pacedBytesPerSecondMin)

@@ -85,6 +85,16 @@ func TestSlowLedgerStaysBusyAndDelaysNoCancel(t *testing.T) {
 	}
 }
 
+func TestSuddenlySlowLedgerGetsLittleBeforeTheLimit(t *testing.T) {
+	runWithPacedLoad(t, func(l *pacedLoad) {
+		l.useLedger(func() { l.serviceTime = 3 * offerInterval })
+		l.offerOrders(4 * time.Second)
+		if delayMax := 1250 * time.Millisecond; l.cancelDelayMax > delayMax {
+			l.t.Errorf("a cancel took %s, expected at most %s", l.cancelDelayMax, delayMax)
+		}
+	})
+}
+
 func TestPauseOfTheLedgerLeavesNoLimit(t *testing.T) {
 	for _, pause := range []time.Duration{200 * time.Millisecond, 450 * time.Millisecond, 1500 * time.Millisecond} {
 		runWithPacedLoad(t, func(l *pacedLoad) {
@@ -117,9 +127,35 @@ func TestNewConnectionsAfterAnIdlePeriodStartNoLimit(t *testing.T) {
 }
 
 func TestLongerRouteEndsItsLimit(t *testing.T) {
+	for _, extraDelay := range []time.Duration{130 * time.Millisecond, roundTrip, 2 * roundTrip} {
+		runWithPacedLoad(t, func(l *pacedLoad) {
+			l.useLedger(func() { l.extraDelay = extraDelay })
+			l.offerOrders(5 * time.Second)
+			l.offerOrders(time.Second)
+			require.Equal(l.t, 0, l.limitedCount)
+		})
+	}
+}
+
+func TestLimitEndsAlthoughRoundTripsStayAboveTheirLeast(t *testing.T) {
 	runWithPacedLoad(t, func(l *pacedLoad) {
-		l.useLedger(func() { l.extraDelay = roundTrip })
-		l.offerOrders(17 * time.Second)
+		l.useLedger(func() { l.serviceTime = 2 * offerInterval })
+		l.offerOrders(3 * time.Second)
+		l.useLedger(func() { l.serviceTime, l.jitterDelay = 0, 40*time.Millisecond })
+		l.offerOrders(9 * time.Second)
+		l.offerOrders(time.Second)
+		require.Equal(l.t, 0, l.limitedCount)
+	})
+}
+
+func TestLimitDoesNotOutlastAnIdlePeriod(t *testing.T) {
+	runWithPacedLoad(t, func(l *pacedLoad) {
+		l.useLedger(func() { l.serviceTime = 4 * offerInterval })
+		l.offerOrders(4 * time.Second)
+		time.Sleep(time.Second)
+		l.useLedger(func() { l.serviceTime = 0 })
+		time.Sleep(time.Minute)
+		l.offerOrders(2 * roundTrip)
 		l.offerOrders(time.Second)
 		require.Equal(l.t, 0, l.limitedCount)
 	})

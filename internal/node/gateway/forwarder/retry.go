@@ -12,7 +12,7 @@ const holdTimeout = time.Hour
 
 // takeBatch returns the next batch to submit, or nil.
 func (p *pool) takeBatch(countMax, bytesMax int, now time.Time) *batch {
-	taken, allowed := &batch{sendTime: now}, p.pacer.refillAllowance(now)
+	taken, allowed := &batch{sendTime: now}, p.pacer.refillAllowance(now, now.Before(p.catchUpEndTime))
 	p.queue.fillBatch(taken, countMax, bytesMax, allowed)
 	taken.firstOverdueIndex = len(taken.entries)
 	promptBytes := taken.encodedBytes
