@@ -152,11 +152,17 @@ func (l *ladder) toggleAt(pageIndex, offset int, rank uint64, id levelID) {
 
 // toggleEach is toggle for the rank in Minor and the id in Value of each of entries, in any order.
 func (l *ladder) toggleEach(entries []dense.SortEntry) {
-	// Fewer pages stay in the CPU cache, as does the first one, from which a sweep removes one level at a time.
+	// Fewer pages stay in the CPU cache, as do the first ones of more.
 	const prefetchedPageCountMin = 64
-	if len(l.pages) < prefetchedPageCountMin || (len(entries) == 1 && entries[0].Minor < l.separators[0]) {
+	if len(l.pages) < prefetchedPageCountMin {
 		for index := range entries {
 			l.toggle(entries[index].Minor, levelID(entries[index].Value))
+		}
+		return
+	}
+	if !slices.ContainsFunc(entries, func(entry dense.SortEntry) bool { return entry.Minor >= l.separators[2*nearPageCount] }) {
+		for index := range entries {
+			l.toggleNear(0, &entries[index])
 		}
 		return
 	}

@@ -128,8 +128,8 @@ func (t *levelTable) flushLadders() {
 	toggleCount := 0
 	for market := range t.ladders {
 		for side := range t.ladders[market] {
-			if levels := &t.ladders[market][side]; len(levels.toggles) > 0 {
-				tasks, toggleCount = append(tasks, levels.applyToggles), toggleCount+len(levels.toggles)
+			if levels := &t.ladders[market][side]; levels.countToggles() > 0 {
+				tasks, toggleCount = append(tasks, levels.applyToggles), toggleCount+levels.countToggles()
 			}
 		}
 	}

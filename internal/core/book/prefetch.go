@@ -1,6 +1,8 @@
 package book
 
 import (
+	"math"
+
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -164,9 +166,13 @@ func (b *Book) PrefetchAccountLists(queue *dense.PrefetchQueue, account AccountI
 }
 
 // AppendBest appends the orders of one side in priority order, until slots is full or has PrefetchCountMax more. It flushes queue.
+// The result is only a prediction: before FinishModifications, it can lack new levels that are distant from the best one.
 func (b *Book) AppendBest(queue *dense.PrefetchQueue, slots []Slot, market protocol.MarketID, side protocol.Side) []Slot {
 	countMax := min(PrefetchCountMax, cap(slots)-len(slots))
-	ids := b.levels.ladders[market][side].flush().appendFirst(make([]levelID, 0, PrefetchCountMax), countMax)
+	levels := &b.levels.ladders[market][side]
+	levels.findFirst(math.MaxUint64)
+	levels.near.applyTo(&levels.applied)
+	ids := levels.applied.appendFirst(make([]levelID, 0, PrefetchCountMax), countMax)
 	b.levels.prefetchLevels(queue, ids)
 	orderCount := 0
 	for index := 0; index < len(ids) && orderCount < countMax; index++ {
