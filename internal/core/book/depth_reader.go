@@ -31,10 +31,17 @@ func (s *pageSums) recordChange(order *Order, added, subtracted uint64) {
 }
 
 func (s *pageSums) applyChanges(levels *ladder) {
-	for index := 0; index < len(s.changes) && len(levels.pages) > 0; index++ {
-		change := &s.changes[index]
-		// The quantity of an invalid page is never read.
-		levels.pages[levels.findPage(change.rank)].quantity.adjust(1, change.added, change.subtracted)
+	for first := 0; first < len(s.changes) && len(levels.pages) > 0; first += PrefetchCountMax {
+		batch := s.changes[first:min(first+PrefetchCountMax, len(s.changes))]
+		var ranks [PrefetchCountMax]uint64
+		for index := range batch {
+			ranks[index] = batch[index].rank
+		}
+		pageIndexes := levels.findPages(ranks[:len(batch)])
+		for index, change := range batch {
+			// The quantity of an invalid page is never read.
+			levels.pages[pageIndexes[index]].quantity.adjust(1, change.added, change.subtracted)
+		}
 	}
 	s.changes = s.changes[:0]
 }

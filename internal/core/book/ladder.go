@@ -49,6 +49,19 @@ func (l *ladder) searchRank(rank uint64) (pageIndex, offset int) {
 
 func (l *ladder) findPage(rank uint64) int { return l.seekPage(countBelow(l.separators, rank), rank) }
 
+// findPages is findPage for up to PrefetchCountMax ranks. The binary searches advance together, so that their cache misses overlap.
+func (l *ladder) findPages(ranks []uint64) (pageIndexes [PrefetchCountMax]int) {
+	for length := len(l.separators) + 1; length > 1; length -= length / 2 {
+		for index, rank := range ranks {
+			pageIndexes[index] = narrowSearch(l.separators, pageIndexes[index], length, rank)
+		}
+	}
+	for index, rank := range ranks {
+		pageIndexes[index] = l.seekPage(pageIndexes[index], rank)
+	}
+	return pageIndexes
+}
+
 // countBelow returns the number of elements of sorted that are less than rank. It is a binary search without the
 // unpredictable branches of package slices.
 func countBelow(sorted []uint64, rank uint64) int {
@@ -168,13 +181,11 @@ func (l *ladder) toggleEach(entries []dense.SortEntry) {
 	}
 	var queue dense.PrefetchQueue
 	for batch := range slices.Chunk(entries, PrefetchCountMax) {
-		// The binary searches advance together, so that their cache misses overlap.
-		var pageIndexes [PrefetchCountMax]int
-		for length := len(l.separators) + 1; length > 1; length -= length / 2 {
-			for index := range batch {
-				pageIndexes[index] = narrowSearch(l.separators, pageIndexes[index], length, batch[index].Minor)
-			}
+		var ranks [PrefetchCountMax]uint64
+		for index := range batch {
+			ranks[index] = batch[index].Minor
 		}
+		pageIndexes := l.findPages(ranks[:len(batch)])
 		for _, pageIndex := range pageIndexes[:len(batch)] {
 			if pageIndex > 0 {
 				dense.Prefetch(&queue, l.pages[pageIndex])
