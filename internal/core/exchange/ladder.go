@@ -100,10 +100,10 @@ func (x *executor) tryKeepQuote(slot book.Slot, order *book.Order, side *ladderS
 	return true
 }
 
-// placeQuotes has the result of placeQuote for each quote of side that needs an order. If they can rest together, it checks
-// and updates the balance and the limit once (journal/ladder-batches.md).
+// placeQuotes has the result of placeQuote for each quote of side that needs an order. If those after the crossing ones
+// can rest together, it checks and updates the balance and the limit once (journal/ladder-batches.md).
 func (x *executor) placeQuotes(side *ladderSide) {
-	canRestTogether := x.canRestTogether(side)
+	isCrossing, canRestTogether := len(side.quotes) > 1 && x.sender.account != noAccount, false
 	var heldAsset protocol.AssetID
 	var heldAmount uint64
 	for index := range side.quotes {
@@ -114,6 +114,10 @@ func (x *executor) placeQuotes(side *ladderSide) {
 			continue
 		}
 		x.failedVisits.allowanceUsed = 0 // Each quote counts as one operation.
+		if isCrossing {
+			isCrossing = x.wouldTrade(x.initializeTaker(side.selectOrder(index)))
+			canRestTogether = !isCrossing && x.canRestTogether(side, index)
+		}
 		quote := side.selectOrder(index)
 		if !canRestTogether || x.validateOrder(quote, sizeExemptions{}) != protocol.ReasonNone || x.book.Find(x.sender.account, quote.ID) != book.NoSlot {
 			side.outcomes[index] = x.placeQuote(quote)
@@ -133,22 +137,22 @@ func (x *executor) placeQuotes(side *ladderSide) {
 	}
 }
 
-// canRestTogether reports whether placeOrder would rest each valid quote of side with a free id, and do nothing else. Each
-// bound on the held funds is monotonic, so what admits their sum admits each in turn.
-func (x *executor) canRestTogether(side *ladderSide) bool {
-	if len(side.quotes) < 2 || x.sender.account == noAccount || x.checkPlacementConditions() != protocol.ReasonNone {
+// canRestTogether reports whether placeOrder would rest each valid quote of side with a free id from first on, and do nothing else.
+// The quote at first must not cross. Each bound on the held funds is monotonic, so what admits their sum admits each in turn.
+func (x *executor) canRestTogether(side *ladderSide, first int) bool {
+	if len(side.quotes)-first < 2 || x.checkPlacementConditions() != protocol.ReasonNone {
 		return false
 	}
-	best, market := x.initializeTaker(side.selectOrder(0)), &x.markets[side.order.Market]
+	best, market := x.initializeTaker(side.selectOrder(first)), &x.markets[side.order.Market]
 	asset, _ := x.computeOrderHold(best)
 	var sum uint64
-	for index, quote := range side.quotes {
-		if side.outcomes[index].Status == protocol.QuotePlaced {
+	for offset, quote := range side.quotes[first:] {
+		if side.outcomes[first+offset].Status == protocol.QuotePlaced {
 			_, amount := market.computeHold(best.Side, quote.Price, quote.Quantity)
 			sum = min(sum+amount, unaffordable)
 		}
 	}
-	if sum > x.accounts.getBalance(best.Account, asset).Available || x.wouldTrade(best) {
+	if sum > x.accounts.getBalance(best.Account, asset).Available {
 		return false
 	}
 	return best.Side == protocol.Sell || (x.computeHolderFee(best.Account, market.Token) == 0 && x.assessBid(best, asset, sum).isAdmissible())
