@@ -50,8 +50,8 @@ type executor struct {
 	taker book.Order
 	// initialOrderCount is the number of resting orders before the block.
 	initialOrderCount int
-	// expectedEventCount is the number of order events that reserveEvents expected of the block's operations.
-	expectedEventCount int
+	// expectedEventCount and expectedTradeCount are the order events and the trades that reserveEvents expected of the block's operations.
+	expectedEventCount, expectedTradeCount int
 	// cancelledSlots is a buffer for cancelAccountOrders.
 	cancelledSlots []book.Slot
 	// prefetches is for the goroutine that applies the operations.
@@ -114,6 +114,7 @@ func (s *State) Apply(prepared PreparedBlock, blockHash ledger.Hash) (*event.Blo
 func (x *executor) executeBlock(block PreparedBlock) {
 	x.recordSettlement()
 	x.beginTrading(block)
+	defer x.startBufferAllocation()()
 	if x.undo.summary.getRules().BudgetsRemovals && !x.rules.BudgetsRemovals {
 		x.closeVoidOrdersV2()
 	}

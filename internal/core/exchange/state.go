@@ -29,6 +29,8 @@ type State struct {
 	undoDepth   int
 	// previousOrderEventCount is that of the last applied block. It only sizes a buffer.
 	previousOrderEventCount int
+	// spareEvents holds empty lists for the next block.
+	spareEvents eventBuffers
 	// markFilters accept no order whose bit in book.GetSizeMarks is clear. No result depends on them.
 	markFilters trimFilters
 	// serveReads is the argument of InterleaveReads, or nil.
