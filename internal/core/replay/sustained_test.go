@@ -395,6 +395,8 @@ func BenchmarkSustainedBlocks(b *testing.B) {
 		{"priority_cache", []loadShare{{c.newOrderSource(orderShape{0, activeTraderCount, 1, 1, 1, 1 << 25}, setLargeFillOrKill), 25}, {c.newLadderSource(orderShape{0, 8, 1, 1, 20_000, 1_000}, 200), 75}}},
 		// The bids fill the limit, and each near one displaces distant ones.
 		{"displacement", []loadShare{{c.newLadderSource(orderShape{0, allTokenTraderCount, primaryMarketCount, 1, marketPrice / 2, 50_000}, 20), 100}}},
+		// This is the slowest mix that the search has found.
+		{"short_fills", []loadShare{{c.newLadderSource(orderShape{0, allTokenTraderCount, primaryMarketCount, -marketPrice / 8, marketPrice / 2, 1}, 4), 100}}},
 	} {
 		b.Run(mix.name, func(b *testing.B) { c.timeMix(b, mix.shares) })
 	}
