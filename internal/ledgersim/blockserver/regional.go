@@ -33,7 +33,7 @@ type regionalStreams struct {
 	streams []*regionalStream
 }
 
-// regionalStream is one of them. Only its own goroutine uses sentHashes.
+// regionalStream is one of them. Only its own goroutine uses sentHashes, and changes key, under the mutex of regionalStreams.
 type regionalStream struct {
 	key     ledger.PublicKey
 	request *http.Request
@@ -60,6 +60,19 @@ func (r *regionalStreams) removeStream(removed *regionalStream) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.streams = slices.DeleteFunc(r.streams, func(stream *regionalStream) bool { return stream == removed })
+}
+
+// updateKey follows a rotation, because the other owners exchange shards only with current keys. It reports whether stream still has one.
+func (r *regionalStreams) updateKey(stream *regionalStream) (isSigner bool) {
+	key, isSigner := httpapi.FindCurrentKey(stream.request, stream.key)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isSigner {
+		stream.key = key
+	} else {
+		stream.nearHeight.Store(0)
+	}
+	return isSigner
 }
 
 // listOwners returns the distinct keys of the near streams that are no further below height than a fork leaves them.
@@ -104,7 +117,7 @@ func (s *regionalStream) hasSentShards(block *ledgersim.Block) bool {
 // block has other shards too, which the signers outside the region may need from this client.
 func (r blockResponse) writeRegionalShards(block *ledgersim.Block, headHeight uint64) (isComplete bool, _ error) {
 	stream := r.regional
-	if stream == nil || r.countLagBlocks(block) > ledger.FinalityDepth {
+	if stream == nil || r.countLagBlocks(block) > ledger.FinalityDepth || !r.encoder.region.updateKey(stream) {
 		return false, nil
 	}
 	if roundTrip, found := httpserve.GetRoundTripMin(stream.request); found && roundTrip <= regionalRoundTripMax {

@@ -23,8 +23,10 @@ type ClientIdentity struct {
 	Class egress.Class
 	// ClaimedKeys selects the client's shards. Shards are public, so the claim needs no proof.
 	ClaimedKeys []ledger.PublicKey
-	// signerKey is set in egress.ClassSigner.
-	signerKey ledger.PublicKey
+	// signerKey is set in egress.ClassSigner. checker has then accepted credential.
+	signerKey  ledger.PublicKey
+	credential ledgerapi.Credential
+	checker    *CredentialChecker
 }
 
 func identifyClient(request *http.Request, limits Limits, credentials *CredentialChecker) (ClientIdentity, error) {
@@ -46,6 +48,7 @@ func identifyClient(request *http.Request, limits Limits, credentials *Credentia
 	}
 	if key, isAccepted := credentials.acceptCredential(credential, request); isAccepted {
 		client.Key, client.Class, client.signerKey = key.String(), egress.ClassSigner, key
+		client.credential, client.checker = credential, credentials
 	}
 	return client, nil
 }
@@ -91,6 +94,16 @@ func GetClient(request *http.Request) ClientIdentity {
 func FindDirectSigner(request *http.Request) (_ ledger.PublicKey, found bool) {
 	client := GetClient(request)
 	return client.signerKey, client.Class == egress.ClassSigner && request.Header.Get("X-Forwarded-For") == ""
+}
+
+// FindCurrentKey is for a stream that passed FindDirectSigner, and may outlast provedKey. It returns that while it is a signer's, and
+// then the key that has replaced it, if that has signed request too.
+func FindCurrentKey(request *http.Request, provedKey ledger.PublicKey) (_ ledger.PublicKey, found bool) {
+	client := GetClient(request)
+	if slices.Contains(client.checker.listSignerKeys(), provedKey) {
+		return provedKey, true
+	}
+	return client.checker.findProvedKey(client.credential, request)
 }
 
 // SelectRequestClass returns the class of a request that asks for no block, and of its response.

@@ -50,6 +50,12 @@ func NewCredentialChecker(listSignerKeys func() []ledger.PublicKey) *CredentialC
 
 // acceptCredential returns the signer that made request. It verifies the signature of at most one key.
 func (c *CredentialChecker) acceptCredential(credential ledgerapi.Credential, request *http.Request) (_ ledger.PublicKey, isAccepted bool) {
+	key, isProved := c.findProvedKey(credential, request)
+	return key, isProved && c.recordUse(key, credential)
+}
+
+// findProvedKey returns the first key of credential that is a signer's now, if that has signed request.
+func (c *CredentialChecker) findProvedKey(credential ledgerapi.Credential, request *http.Request) (_ ledger.PublicKey, found bool) {
 	signerKeys := c.listSignerKeys()
 	index := slices.IndexFunc(credential.Signatures, func(proof ledger.KeySignature) bool { return slices.Contains(signerKeys, proof.Key) })
 	if index < 0 {
@@ -60,7 +66,7 @@ func (c *CredentialChecker) acceptCredential(credential ledgerapi.Credential, re
 		line := ledgerapi.RequestLine{ChainID: chainID, Method: request.Method, URI: request.URL.RequestURI(), BodyBytes: request.ContentLength}
 		return proof.Key.Verify(credential.ComputeDigest(line), proof.Signature)
 	}
-	return proof.Key, (isSignedFor(c.ChainID) || isSignedFor("")) && c.recordUse(proof.Key, credential)
+	return proof.Key, isSignedFor(c.ChainID) || isSignedFor("")
 }
 
 func (c *CredentialChecker) recordUse(key ledger.PublicKey, credential ledgerapi.Credential) (isAccepted bool) {

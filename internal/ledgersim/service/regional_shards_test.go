@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -26,6 +27,10 @@ type signerStreams struct {
 	sender   *ledger.PrivateKey
 	sequence uint64
 	updates  []chan shard.Update
+	custody  ledger.Address
+	// The first stream also proves nextKey, as a node does that is replacing its key.
+	keys    []*ledger.PrivateKey
+	nextKey *ledger.PrivateKey
 }
 
 const regionalSignerCount = 10
@@ -43,18 +48,22 @@ func openSignerStreams(t *testing.T) *signerStreams {
 	directory := t.TempDir()
 	require.NoError(t, service.Init(directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}))
 	s := &signerStreams{Server: ledgertest.Open(t, directory, service.Config{}), t: t, sender: accountKeys[2]}
+	s.custody, s.keys, s.nextKey = accountKeys[0].Address(), keys, ledgertest.NewKey(99)
 	// Unlike the server of ledgertest, httpserve.Serve knows the round trip of a connection.
 	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
 	tasks.Go(func() { _ = httpserve.Serve(t.Context(), listener, s.Handler()) }) // A failure ends the streams.
 	client := require.Value(ledgerhttp.NewClient("http://" + listener.Addr().String()))
-	for _, key := range keys {
-		updates := make(chan shard.Update, 100)
+	for index, key := range keys {
+		updates, streamKeys := make(chan shard.Update, 100), []*ledger.PrivateKey{key}
+		if index == 0 {
+			streamKeys = []*ledger.PrivateKey{s.nextKey, key}
+		}
 		s.updates = append(s.updates, updates)
 		tasks.Go(func() {
 			defer close(updates)
-			_ = client.FollowShards(t.Context(), 1, []*ledger.PrivateKey{key}, func(update shard.Update) error { // readUpdates notices an early end.
+			_ = client.FollowShards(t.Context(), 1, streamKeys, func(update shard.Update) error { // readUpdates notices an early end.
 				updates <- update
 				return context.Cause(t.Context())
 			})
@@ -135,4 +144,24 @@ func TestBranchesOfASplitArriveWhole(t *testing.T) {
 	require.NoError(t, s.StartSplit(1))
 	s.produceBlock(256 << 10)
 	s.requireWholeBlocks()
+}
+
+func TestRegionalOwnersFollowARotationOnOpenStreams(t *testing.T) {
+	s := openSignerStreams(t)
+	const leaverIndex = 1
+	currentKeys := append([]*ledger.PrivateKey{s.nextKey}, s.keys[leaverIndex+1:regionalSignerCount]...)
+	rotation := ledger.Transaction{Sender: s.custody, Operations: []ledger.Operation{{Authority: ledgertest.NewAuthority(1, currentKeys...)}}}
+	results := require.Value(s.Client.SubmitTransactions(t.Context(), ledger.SignTransaction(ledgertest.ChainID, rotation, s.keys[0])))
+	require.Equal(t, ledger.SubmitAccepted, results[0].Code)
+	for range 3 { // The old keys count for one more block, and a stream may be ahead of the stored chain.
+		s.produceBlock(0)
+		s.requireWholeBlocks()
+	}
+	s.produceBlock(256 << 10)
+	updates := s.readUpdates()
+	require.Equal(t, true, len(updates[leaverIndex].Block) > 0)
+	for index, update := range slices.Delete(updates, leaverIndex, leaverIndex+1) {
+		require.Equal(t, len(currentKeys), len(update.Manifest.Owners))
+		require.Equal(t, []int{update.Shard.Index}, update.Manifest.ListOwnedIndexes(currentKeys[index].PublicKey()))
+	}
 }
