@@ -240,3 +240,13 @@ func TestFollowerLeavesAnEndpointThatServesShardsSlowly(t *testing.T) {
 		})
 	}
 }
+
+func TestSignerLeavesAStreamThatTricklesOneBlockAsSoonAsASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := newTimedChain()
+		delaying := chain.newStreamEndpoint(t, streamTiming{frameDuration: 5500 * time.Millisecond, slowPeriodBlocks: timedBlockCount - 1})
+		height, client := chain.followChain(t, []*ledger.PrivateKey{senderKey}, delaying, chain.newStreamEndpoint(t, streamTiming{}))
+		require.Equal(t, timedBlockCount, height)
+		require.Equal(t, 1, client.activeIndex.Load())
+	})
+}

@@ -34,7 +34,7 @@ const (
 // detectStalls ends a stream that is open but does not deliver a block that the producer has signed, or is slower
 // than the producer. While the engine accepts no further height, the stream is not the bottleneck and is left open.
 func (f *Follower) detectStalls(ctx context.Context) {
-	detector := stallDetector{endpointCount: len(f.client.endpoints), profile: f.config.Profile}
+	detector := stallDetector{endpointCount: len(f.client.endpoints), profile: f.config.Profile, isSigner: len(f.config.Keys) > 0}
 	var switchCount uint64
 	for wait.Sleep(ctx, f.config.ProbeInterval/2) {
 		// Otherwise an endpoint could use up the checks of its successor, and close its stream just before the last.
@@ -53,7 +53,9 @@ func (f *Follower) detectStalls(ctx context.Context) {
 type stallDetector struct {
 	endpointCount int
 	profile       ledger.Profile
-	streamHeight  uint64
+	// isSigner is set if the stream carries shards. A block then advances it with the first of them, however large it is.
+	isSigner     bool
+	streamHeight uint64
 	// stallCount is the number of stalls at streamHeight, and slowCount that of slow streams since one caught up.
 	stallCount, slowCount int
 	endpointProgress
@@ -68,6 +70,8 @@ type endpointProgress struct {
 	behindCount int
 	// lagBlocksMin is the least lag after any block since the stream fell behind, or 0 before the first.
 	lagBlocksMin uint64
+	// hasCaughtUp is set once the stream has been within the blocks of lagGrowthMsInitial from the head.
+	hasCaughtUp bool
 }
 
 func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) (hasStalled bool) {
@@ -77,13 +81,15 @@ func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) 
 		return d.checkSpeed(heights.Signed-heights.Stream, isBehind)
 	}
 	if !isBehind {
-		*d = stallDetector{endpointCount: d.endpointCount, profile: d.profile, streamHeight: heights.Stream}
+		d.stallCount, d.slowCount, d.endpointProgress = 0, 0, endpointProgress{hasCaughtUp: d.hasCaughtUp}
 		return false
 	}
 	d.idleCount++
 	d.totalCount++
 	d.behindCount++
-	if frameBytes >= d.frameBytes+frameProgressBytesMin {
+	// A signer's current frames are small, so a slow one is no excuse. After the switch it is, in case the own link is the cause.
+	expectsSmallFrames := d.isSigner && d.hasCaughtUp && d.endpointCount > 1
+	if frameBytes >= d.frameBytes+frameProgressBytesMin && !expectsSmallFrames {
 		d.idleCount = 0
 	}
 	d.frameBytes = frameBytes
@@ -99,6 +105,7 @@ func (d *stallDetector) checkStream(heights delivery.Heights, frameBytes int64) 
 func (d *stallDetector) checkSpeed(lagBlocks uint64, isBehind bool) (isTooSlow bool) {
 	previous := d.endpointProgress
 	d.endpointProgress = endpointProgress{lagBlocksMin: min(cmp.Or(previous.lagBlocksMin, lagBlocks), lagBlocks)}
+	d.hasCaughtUp = previous.hasCaughtUp || lagBlocks <= d.profile.CountBlocks(lagGrowthMsInitial)
 	if isBehind {
 		d.behindCount = previous.behindCount + 1
 	}

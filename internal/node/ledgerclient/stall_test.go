@@ -24,13 +24,7 @@ func TestStreamStallsOnlyWhileItWithholdsABlockThatTheNodeAccepts(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			detector := stallDetector{endpointCount: 2, streamHeight: test.heights.Stream}
-			var checks []int64
-			for check := int64(1); check < 1000 && len(checks) < 2; check++ {
-				if detector.checkStream(test.heights, check*test.bytesPerCheck) {
-					checks = append(checks, check)
-				}
-			}
-			require.Equal(t, test.expectedChecks, checks)
+			require.Equal(t, test.expectedChecks, listStallChecks(&detector, test.heights, test.bytesPerCheck))
 		})
 	}
 }
@@ -47,4 +41,33 @@ func TestFastStreamIsTooSlowOnceItsLagGrowsAlthoughEachCheckFindsABlock(t *testi
 		}
 		require.Equal(t, expectedCheckCount, checkCount)
 	}
+}
+
+func TestSignerWaitsForAnArrivingFrameOnlyWhileItCatchesUpOrHasNoOtherEndpoint(t *testing.T) {
+	for name, test := range map[string]struct {
+		endpointCount  int
+		lagBlocks      uint64
+		expectedChecks []int64
+	}{
+		"at the head":   {2, 1, []int64{stallChecksMax, stallChecksMax + 2*frameChecksInitial}},
+		"catching up":   {2, 100, []int64{frameChecksInitial, 3 * frameChecksInitial}},
+		"only endpoint": {1, 1, []int64{frameChecksInitial, 3 * frameChecksInitial}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			detector := stallDetector{endpointCount: test.endpointCount, isSigner: true}
+			heights := delivery.Heights{Stream: 7, Signed: 7 + test.lagBlocks, Accepted: 11}
+			require.Equal(t, false, detector.checkStream(heights, 0))
+			require.Equal(t, test.expectedChecks, listStallChecks(&detector, heights, frameProgressBytesMin))
+		})
+	}
+}
+
+// listStallChecks returns the numbers of the first two checks that report a stall.
+func listStallChecks(detector *stallDetector, heights delivery.Heights, bytesPerCheck int64) (checks []int64) {
+	for check := int64(1); check < 1000 && len(checks) < 2; check++ {
+		if detector.checkStream(heights, check*bytesPerCheck) {
+			checks = append(checks, check)
+		}
+	}
+	return checks
 }
