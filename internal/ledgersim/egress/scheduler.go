@@ -45,8 +45,9 @@ const (
 type Scheduler struct {
 	bypass *rate.Limiter
 	quotas *signerQuotas
-	// limitsPublicDownloads is constant.
+	// limitsPublicDownloads is constant. pacedQueue is nil before StartPacedQueue.
 	limitsPublicDownloads bool
+	pacedQueue            *pacedQueue
 
 	mutex sync.Mutex
 	// window is nil if no other replica acknowledges what this server sends.

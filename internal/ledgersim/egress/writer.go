@@ -50,18 +50,20 @@ func (w *Writer) Close() {
 
 // WrapOutput returns a writer to output whose writes have the given class.
 func (w *Writer) WrapOutput(class Class, output io.Writer) io.Writer {
-	return classWriter{w, class, output}
+	return classWriter{Writer: w, class: class, output: output}
 }
 
 type classWriter struct {
 	*Writer
 	class  Class
 	output io.Writer
+	// pacedQueue, unless nil, also sends the content while the write waits for a slot.
+	pacedQueue *pacedQueue
 }
 
 func (w classWriter) Write(content []byte) (_ int, err error) {
 	if w.scheduler.limitsPublicDownloads && w.class == ClassPublic && w.client.Class == ClassPublic && len(content) > chunkBytes {
-		w.class = ClassHistory
+		w.class, w.pacedQueue = ClassHistory, w.scheduler.pacedQueue
 		defer w.Close() // A stream would keep the slot while it waits for the next block.
 	}
 	if w.class != ClassHistory {
@@ -102,20 +104,28 @@ func (w classWriter) acquireSlot(unsent *bytes.Buffer) error {
 	return err
 }
 
-// waitForGrant waits in the queue of class. It returns without a grant after an error, or if the keepalives have
-// emptied unsent.
+// waitForGrant waits in the queue of class. It returns without a grant after an error, or if the keepalives or
+// the pacedQueue have emptied unsent.
 func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (granted *waiter, err error) {
 	waiting, dequeue := w.scheduler.enqueueWaiter(class, w.client.Key, min(unsent.Len(), chunkBytes))
+	if class != ClassHistory {
+		w.pacedQueue = nil
+	}
 	for unsent.Len() > 0 && err == nil {
+		turn, removeClient := w.pacedQueue.addClient(w.client.Key)
 		select {
 		case <-waiting.granted:
+			removeClient()
 			return waiting, nil
+		case turn <- struct{}{}:
+			removeClient()
+			err = w.writePacedChunk(unsent)
 		case <-w.ctx.Done():
+			removeClient()
 			err = context.Cause(w.ctx)
 		case <-time.After(keepaliveInterval):
-			if _, err = w.output.Write(unsent.Next(keepaliveBytes)); err == nil {
-				err = w.flush()
-			}
+			removeClient()
+			err = w.writeKeepalive(unsent)
 		}
 	}
 	dequeue()
@@ -125,4 +135,24 @@ func (w classWriter) waitForGrant(class Class, unsent *bytes.Buffer) (granted *w
 	default:
 		return nil, err
 	}
+}
+
+func (w classWriter) writeKeepalive(unsent *bytes.Buffer) error {
+	if _, err := w.output.Write(unsent.Next(keepaliveBytes)); err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// writePacedChunk has the turn of the pacedQueue. It keeps that while a higher class goes first, but not during a write, which may block.
+func (w classWriter) writePacedChunk(unsent *bytes.Buffer) error {
+	ctx, cancel := context.WithTimeout(w.ctx, keepaliveInterval)
+	defer cancel()
+	err := w.scheduler.ReserveBytes(ctx, ClassPublic, chunkBytes)
+	w.pacedQueue.endTurn()
+	if err != nil { // The caller notices the end of w.ctx.
+		return w.writeKeepalive(unsent)
+	}
+	_, err = w.output.Write(unsent.Next(chunkBytes))
+	return err
 }

@@ -68,7 +68,9 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })
 	}
-	if err == nil && !isSingle {
+	if err == nil && isSingle {
+		opened.egress.StartPacedQueue(opened.config.computePacingRateMin())
+	} else if err == nil {
 		opened.egress.StartPacing(opened.config.computePacingRateMin())
 	}
 	if err == nil {

@@ -3,7 +3,9 @@
 
 Blocks have 500 KB. Each of 80 addresses downloads one block, and later opens a stream of the next one that it does not read.
 --continuous omits the downloads, and opens 24 such streams with each block from the third on. --control lists the mirror.
+--many uses 900 addresses.
 """
+import ipaddress
 import os
 import socket
 import sys
@@ -13,7 +15,7 @@ from ledger_harness import Cluster, fetch_block_hash, sign_transaction, submit_t
 from script_support import BINARY, IS_CONTROL, exit_with_verdict, log_event, wait_until
 from wire_format import Key, encode_bytes
 
-ADDRESS_COUNT, BLOCK_COUNT, LAG_BLOCKS_MAX, BLOCK_INTERVAL_SECONDS = 80, 15, 2, 3
+ADDRESS_COUNT, BLOCK_COUNT, LAG_BLOCKS_MAX, BLOCK_INTERVAL_SECONDS = 900 if "--many" in sys.argv else 80, 15, 2, 3
 IS_CONTINUOUS = "--continuous" in sys.argv
 sender = Key()
 cluster = Cluster(1, ["--manual", *(["--listed-client", "127.0.0.1/32"] if IS_CONTROL else [])])
@@ -27,7 +29,7 @@ assert wait_until(lambda: fetch_block_hash(mirror_url, 0), 30), "the mirror does
 def send_request(address_index: int, path: str, receive_buffer_bytes: int) -> socket.socket:
     reader = socket.socket()
     reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
-    reader.bind((f"127.0.0.{2 + address_index % ADDRESS_COUNT}", 0))
+    reader.bind((str(ipaddress.IPv4Address("127.0.0.2") + address_index % ADDRESS_COUNT), 0))
     reader.connect(("127.0.0.1", cluster.base_port))
     reader.sendall(f"GET {path} HTTP/1.1\r\nHost: ledger\r\nConnection: close\r\n\r\n".encode())
     return reader
