@@ -26,3 +26,19 @@ But 12 healthy unlisted gateways then fell up to 15 blocks behind in 80 s, witho
 | The acknowledgements of its signers | One faulty signer, at any mirror that has no other |
 | Those of all readers | Readers that drop packets, as in LEDGER-26 |
 | None: the profile's least rate | Nobody, but every mirror would be limited to that rate. |
+
+## Failed attempt: pacing by the round trips of all connections
+
+A queue on the link delays every connection. So a prototype paced a mirror's unlisted clients only after every connection had shown a smoothed round trip of 400 ms or more,
+for at least 2 s. One healthy node refutes that, so nobody can slow it. The rate then followed the same signal. Each row has runs of `known17_single_replica_queue.py --mirror`, up to four at once on a busy machine.
+
+| Variant | The slowest payout of each run, in blocks | What happened |
+|---|---|---|
+| Only large writes give samples; at least 8 MB/s | 3, 14 | In the second run the queue stayed at 2 s, at the least rate. We suspect retransmissions. |
+| All writes give samples | 15, 3, 3 | |
+| The rate may fall to 0.8 MB/s | 13, 2, 13, 14 | The queue drained, but payouts waited until the readers stopped. |
+| Signers are never paced, also for older blocks | 9, 7, 3, 10 | Every run returned to 1 block while the readers continued. |
+
+The last two rows suggest a second cause: a signer that is over two blocks behind shares the readers' class, and cannot catch up among 300 of them.
+The last variant ends a lasting stall, but the readers' first seconds still break G7, and it does nothing behind a proxy or beside a reader in the mirror's own network. It was discarded.
+Readers must be limited before the queue forms, which needs the link's rate as a setting.
