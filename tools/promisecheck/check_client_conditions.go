@@ -25,8 +25,9 @@ func (c *checker) removeConditions(r *result, id ledger.Hash, final finalTransac
 		r.require(conditions.PlacementDeadline.IsZero() || c.isDefaultDeadline(conditions.PlacementDeadline, sent),
 			"operation %d of transaction %s has the placement deadline %+v, but its call lasted from %d to %d",
 			index, id, conditions.PlacementDeadline, c.StartTimeMs+sent.StartMs, c.StartTimeMs+sent.EndMs)
-		r.require(!conditions.NeedsSwitch || c.hasRequestedSwitch(sent),
-			"operation %d of transaction %s needs a switch that its sender had not requested", index, id)
+		if conditions.NeedsSwitch || !conditions.PlacementDeadline.IsZero() {
+			c.checkNeedsSwitch(r, sent, index, conditions.NeedsSwitch)
+		}
 		r.require(!conditions.NamesWallet || (c.EVM != nil && protocol.GetPayee(operation) != final.Sender),
 			"operation %d of transaction %s names a wallet, but pays no other account on an EVM chain", index, id)
 		operations[index].Data = protocol.EncodeOperation(operation)
@@ -43,27 +44,4 @@ func (c *checker) isDefaultDeadline(deadline protocol.Deadline, sent *request) b
 		slices.ContainsFunc([]uint64{0, c.Genesis.Profile().IntervalMs(), uint64(c.BlockIntervalMs)}, func(intervalMs uint64) bool {
 			return deadline == protocol.NewPlacementDeadline(startMs, intervalMs)
 		})
-}
-
-// hasRequestedSwitch reports whether the sender of sent had started a call that sets the dead-man switch before sent ended.
-func (c *checker) hasRequestedSwitch(sent *request) bool {
-	if c.switchRequestTimesMs == nil {
-		c.switchRequestTimesMs = map[ledger.Address]int64{}
-		for _, other := range c.requests {
-			if firstMs, found := c.switchRequestTimesMs[other.Sender]; (!found || other.StartMs < firstMs) && slices.ContainsFunc(other.Operations, setsSwitch) {
-				c.switchRequestTimesMs[other.Sender] = other.StartMs
-			}
-		}
-	}
-	firstMs, found := c.switchRequestTimesMs[sent.Sender]
-	return found && firstMs <= sent.EndMs
-}
-
-func setsSwitch(wrapped ledger.Operation) bool {
-	operation, _, _ := protocol.DecodeWithConditions(wrapped.Data) // A malformed operation sets none.
-	if delegated, isDelegated := operation.(protocol.Delegated); isDelegated {
-		operation = delegated.Operation
-	}
-	schedule, isSwitch := operation.(protocol.ScheduleCancelAll)
-	return isSwitch && schedule != protocol.ScheduleCancelAll{}
 }

@@ -100,8 +100,8 @@ type checker struct {
 	departures map[ledger.Address]departure
 	// activationHeights has the first block of each rules version that the chain reached or skipped.
 	activationHeights map[uint64]uint64
-	// switchRequestTimesMs has the start of each sender's first call that sets the dead-man switch. hasRequestedSwitch fills it.
-	switchRequestTimesMs map[ledger.Address]int64
+	// switchRequests caches listSwitchRequests.
+	switchRequests map[ledger.Address][]switchRequest
 }
 
 // result is the outcome of one check. Its evidence says how much the record exercised the promise.
