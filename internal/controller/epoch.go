@@ -61,7 +61,7 @@ func (c *Controller) checkLostBlocks() {
 	if c.state == Halted || proof.Height > c.chain.Final().Height || !c.highestHeads.IsLossProvedBy(&proof.Header) {
 		return
 	}
-	c.haltForLoss(&proof.Header, proof.Signed)
+	c.haltForLoss(c.highestHeads, &proof.Header, proof.Signed)
 }
 
 // checkSavedHeads halts before block is applied if that would replace a block that was final in an earlier run. The chain of a
@@ -72,15 +72,23 @@ func (c *Controller) checkSavedHeads(block *ledger.Block) {
 	}
 	// A ledger that knew nothing of the lost blocks can reuse their epoch, or stay below it.
 	if c.highestHeads.IsLossProvedBy(&block.Header) || c.highestHeads.IsContradictedBy(c.appliedHeads.Extend(c.config.Genesis.ChainID, block)) {
-		c.haltForLoss(&block.Header, block.EncodeHeader())
+		c.haltForLoss(c.highestHeads, &block.Header, block.EncodeHeader())
 	}
 }
 
-func (c *Controller) haltForLoss(proof *ledger.Header, signedProof []byte) {
+// CheckSkippedHeads halts if proof, a header of the ledger's present branch, replaces a final block of skipped. Those were the
+// node's heads before it loaded a snapshot.
+func (c *Controller) CheckSkippedHeads(skipped resumption.Heads, proof *ledger.Header, signedProof []byte) {
+	if c.state != Halted && skipped.IsLossProvedBy(proof) {
+		c.haltForLoss(skipped, proof, signedProof)
+	}
+}
+
+func (c *Controller) haltForLoss(lost resumption.Heads, proof *ledger.Header, signedProof []byte) {
 	c.setHalt(&Halt{
-		Reason: HaltFinalFork, Height: c.chain.Final().Height, Headers: append(slices.Clone(c.highestHeads.Headers), signedProof),
+		Reason: HaltFinalFork, Height: c.chain.Final().Height, Headers: append(slices.Clone(lost.Headers), signedProof),
 		Message: fmt.Sprintf("the ledger has lost final blocks: it signed block %d in epoch %d, but this node has block %d of epoch %d; "+
 			"to follow the ledger, set epoch_min = %d and empty the data directory",
-			proof.Height, proof.GetEpoch(), c.highestHeads.GetLast().Height, c.highestHeads.GetLast().GetEpoch(), proof.GetEpoch()),
+			proof.Height, proof.GetEpoch(), lost.GetLast().Height, lost.GetLast().GetEpoch(), proof.GetEpoch()),
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -86,8 +88,47 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client, i
 	if err != nil {
 		return err
 	}
+	skipped := r.steps.getHeads()
 	r.skipToChain(chain, "a fetched snapshot")
+	r.startTask(func(ctx context.Context) { r.verifySkippedHeads(ctx, skipped) })
 	return nil
+}
+
+// verifySkippedHeads repeats the query of checkSkippedHeads, which may have had no answer, until one decides whether the ledger has kept
+// the final block of skipped. Only a header of the newest epoch and producer key halts the node, because any other may be abandoned or forged.
+func (r *recovery) verifySkippedHeads(ctx context.Context, skipped resumption.Heads) {
+	final, found := skipped.FindFinal()
+	if !found || r.genesis.ChainID.IsEVM() {
+		return
+	}
+	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = backoff.ComputeNext(delay, fetchBackoffInitial, fetchBackoffMax) {
+		signed, err := r.fetchSignedHeader(ctx, final.Height)
+		if errors.Is(err, ledgerapi.ErrPruned) {
+			return
+		} else if err != nil {
+			continue
+		}
+		header, err := ledger.VerifyHeader(signed, r.genesis.ChainID, r.producer)
+		switch handovers, _ := r.producer.GetFinal(); {
+		case err != nil:
+		case header.ComputeHash(r.genesis.ChainID) == final.Hash:
+			return
+		case header.GetEpoch() >= r.steps.follower.GetHeights().Epoch && header.Handovers.StartsWith(handovers):
+			r.steps.runStep(func() { r.steps.controller.CheckSkippedHeads(skipped, &header, signed) })
+			return
+		}
+	}
+}
+
+// fetchSignedHeader returns the ledger's encoded header at height, which it does not verify.
+func (r *recovery) fetchSignedHeader(ctx context.Context, height uint64) ([]byte, error) {
+	served, err := r.ledger.GetHeads(ctx, height)
+	for _, encoded := range served.Headers {
+		if header, err := ledger.DecodeHeader(encoded); err == nil && header.Height == height {
+			return encoded, nil
+		}
+	}
+	return nil, cmp.Or(err, fmt.Errorf("the ledger's heads lack block %d", height))
 }
 
 // checkSnapshotEpoch refuses a snapshot that may be of lost blocks. certifying is the header of its certificate's block.
@@ -118,14 +159,13 @@ func (r *recovery) checkSkippedHeads(ctx context.Context, certifying ledger.Head
 	if !found || r.genesis.ChainID.IsEVM() || (isSameEpoch && r.steps.follower.IsLedgerUnreachable()) {
 		return nil
 	}
-	served, err := r.ledger.GetHeads(ctx, final.Height)
-	for _, encoded := range served.Headers {
-		if header, err := ledger.DecodeHeader(encoded); err == nil && header.Height == final.Height {
-			if hash := header.ComputeHash(r.genesis.ChainID); hash != final.Hash {
-				return fmt.Errorf("this node's final block %d has hash %s, and the ledger's has %s", final.Height, final.Hash, hash)
-			}
-			return nil
+	signed, err := r.fetchSignedHeader(ctx, final.Height)
+	if err == nil {
+		header, _ := ledger.DecodeHeader(signed) // fetchSignedHeader has decoded it.
+		if hash := header.ComputeHash(r.genesis.ChainID); hash != final.Hash {
+			return fmt.Errorf("this node's final block %d has hash %s, and the ledger's has %s", final.Height, final.Hash, hash)
 		}
+		return nil
 	}
 	if isSameEpoch || isReplayStalled {
 		return nil

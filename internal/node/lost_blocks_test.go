@@ -162,6 +162,17 @@ func TestSnapshotOfAnEarlierEpochIsLoadedOnlyIfTheLedgerHasKeptIt(t *testing.T) 
 	}
 }
 
+// signLostHeads returns heads of epoch 0 that end at lastHeight, and that n's ledger lacks.
+func (n *testNetwork) signLostHeads(lastHeight uint64) (heads ledgerapi.SignedHeads) {
+	var parent ledger.Hash
+	for height := lastHeight + 1 - ledgerapi.SignedHeadsMax; height <= lastHeight; height++ {
+		lost := ledger.Block{Header: ledger.Header{Height: height, Parent: parent}}
+		heads.Headers = append(heads.Headers, ledger.TrimSignedHeader(lost.Sign(n.genesis.ChainID, replaytest.ProducerKey())))
+		parent = lost.ComputeHash(n.genesis.ChainID)
+	}
+	return heads
+}
+
 func TestSnapshotSkipsTheSavedHeadsOnlyIfTheLedgerHasTheirFinalBlock(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, 2)
@@ -171,12 +182,7 @@ func TestSnapshotSkipsTheSavedHeadsOnlyIfTheLedgerHasTheirFinalBlock(t *testing.
 		node.stop()
 		heads := require.Value(network.ledger.Client.GetHeads(t.Context(), 5))
 		if !isKept {
-			var parent ledger.Hash
-			for index := range heads.Headers {
-				lost := ledger.Block{Header: ledger.Header{Height: uint64(3 + index), Parent: parent}}
-				heads.Headers[index] = ledger.TrimSignedHeader(lost.Sign(network.genesis.ChainID, replaytest.ProducerKey()))
-				parent = lost.ComputeHash(network.genesis.ChainID)
-			}
+			heads = network.signLostHeads(5)
 		}
 		node.config.DataDirectory, node.config.Peer.Seeds = t.TempDir(), []string{source.config.Peer.GetEndpoint()}
 		require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, "ledger-heads.json"), require.Value(json.Marshal(heads)), 0o600))
@@ -312,12 +318,11 @@ func TestNodeHaltedOnAnAbandonedBranchDeliversNoBlocks(t *testing.T) {
 	require.Equal(t, 1, environment.messageCount.Load())
 }
 
-func TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls(t *testing.T) {
-	t.Parallel()
+// startResumedNetwork returns two nodes with a certified snapshot, whose ledger has resumed after block 5 without a loss.
+func startResumedNetwork(t *testing.T) *testNetwork {
 	network := startNetwork(t, 2)
 	network.produceBlocks(5)
 	network.waitForAgreement(network.nodes...)
-	heads := require.Value(network.ledger.Client.GetHeads(t.Context(), 5))
 	require.NoError(t, network.ledger.Close())
 	require.Value(service.Recover(network.ledgerDirectory, service.RecoverOptions{
 		WatermarkDirectory: ledgertest.GetWatermarkDirectory(network.ledgerDirectory), Waivers: consensus.Waivers{Reports: true},
@@ -328,18 +333,25 @@ func TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls
 	}
 	network.startNodes()
 	network.produceCertifiedSnapshot(network.nodes...)
-	source, node := network.nodes[0], network.nodes[1]
+	return network
+}
+
+// skipSavedHeads starts n's second node with only heads and a stalled replay, and returns once it has fetched the snapshot.
+// serveHeads answers its queries for the ledger's heads.
+func (n *testNetwork) skipSavedHeads(heads ledgerapi.SignedHeads, serveHeads http.HandlerFunc) *testNode {
+	t, source, node := n.t, n.nodes[0], n.nodes[1]
 	node.stop()
 	node.config.DataDirectory, node.config.Peer.Seeds = t.TempDir(), []string{source.config.Peer.GetEndpoint()}
 	require.NoError(t, os.WriteFile(filepath.Join(node.config.DataDirectory, "ledger-heads.json"), require.Value(json.Marshal(heads)), 0o600))
-	node.config.Ledger.URLs = []string{network.startProxy(map[string]http.HandlerFunc{"/v1/heads": func(writer http.ResponseWriter, request *http.Request) {
+	node.config.Ledger.URLs = []string{n.startProxy(map[string]http.HandlerFunc{"/v1/heads": func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Get("height") != "0" { // A start needs block 0.
-			http.NotFound(writer, request)
+			serveHeads(writer, request)
 			return
 		}
-		forwardRequest(writer, request, network.ledger.URL)
+		forwardRequest(writer, request, n.ledger.URL)
 	}})}
 	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
+		config.HandleReport = func(delivery.Report) {} // Blocks that no source stores prove no epoch.
 		config.HandleBlock = func(ctx context.Context, _ *replay.VerifiedBlock, _ uint64) error {
 			<-ctx.Done()
 			return ctx.Err()
@@ -347,6 +359,39 @@ func TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls
 	}}
 	node.start()
 	waittest.WaitUntil(t, "the snapshot is fetched", func() bool { return node.getMetric("kaldera_snapshots_fetched_total") > 0 })
+	return node
+}
+
+func TestNodeHaltsOnceTheLedgerShowsThatItsSnapshotHasSkippedALostBlock(t *testing.T) {
+	t.Parallel()
+	network := startResumedNetwork(t)
+	var serveHeads atomic.Value
+	serveHeads.Store(http.NotFoundHandler())
+	lost := network.signLostHeads(30)
+	node := network.skipSavedHeads(lost, func(writer http.ResponseWriter, request *http.Request) {
+		serveHeads.Load().(http.HandlerFunc)(writer, request)
+	})
+
+	// An endpoint on an abandoned branch decides nothing.
+	var queryCount atomic.Int32
+	serveHeads.Store(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		queryCount.Add(1)
+		httpserve.WriteJSON(writer, http.StatusOK, network.signLostHeads(28))
+	}))
+	waittest.WaitUntil(t, "the node has repeated its query", func() bool { return queryCount.Load() >= 2 })
+	require.Equal(t, true, node.getStatus().Halt == nil)
+
+	serveHeads.Store(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		forwardRequest(writer, request, network.ledger.URL)
+	}))
+	node.waitForResponse("/v1/status", `"state":"halted"`)
+	require.Equal(t, lost.Headers, node.getStatus().Halt.Headers[:len(lost.Headers)])
+}
+
+func TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls(t *testing.T) {
+	t.Parallel()
+	network := startResumedNetwork(t)
+	node := network.skipSavedHeads(require.Value(network.ledger.Client.GetHeads(t.Context(), 5)), http.NotFound)
 	if count := node.getMetric("kaldera_snapshot_fetch_failures_total"); count < stalledAttemptsMax {
 		t.Errorf("the node has refused the snapshot %g times, expected at least %d", count, stalledAttemptsMax)
 	}

@@ -23,3 +23,11 @@ The peers no longer stored its blocks, and they fetch older ones only for electe
 
 **Third fix:** Without the ledger's answer, the node accepts the snapshot after 7 attempts in which its replay has not advanced. Such a node then misses a real loss, as in 699c950e.
 A hang after every ordinary resume was the worse bug. `TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls` shows it.
+
+**The third fix's regression:** A model that tested it restarted a node with lost final blocks while its link was down. The node loaded the snapshot, and stayed live after the link had returned.
+Before that fix it would have waited, and its replay would have halted it.
+
+**Fourth fix:** After a snapshot, the node keeps the skipped heads in memory and repeats the query. It halts only for a verified header of the newest epoch and producer key,
+which neither an abandoned mirror nor a retired key can supply. `TestNodeHaltsOnceTheLedgerShowsThatItsSnapshotHasSkippedALostBlock` shows it.
+
+**What remains:** Until the answer, the node follows the new branch. Another restart, pruning, a reused epoch or a further resume hides the loss.
