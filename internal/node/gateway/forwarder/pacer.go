@@ -22,7 +22,7 @@ const (
 	// The baseline is the least round trip of the last one to two times baselinePeriodCount periods.
 	baselinePeriodCount = 20
 	noBaseline          = time.Duration(math.MaxInt64)
-	// A queue would shrink or grow under the limit. So if the median round trips of steadyPeriodCount limited periods differ by at most
+	// A queue would shrink or grow. So if the median round trips of steadyPeriodCount delayed periods differ by at most
 	// half of delayTarget, the route has become longer, and their least round trip is the baseline.
 	steadyPeriodCount = 3
 	// An answer waits for the node's own processor about localWaitCount times, which says nothing about the ledger.
@@ -61,7 +61,7 @@ type pacer struct {
 	baselines   [2]time.Duration
 	resetTime   time.Time
 	periodCount int
-	// delayedPeriods holds the latest limited periods in a row whose delay exceeded delayTarget, up to steadyPeriodCount.
+	// delayedPeriods holds the latest periods in a row whose delay would start or lower a limit, up to steadyPeriodCount.
 	delayedPeriods []periodRoundTrips
 	// sendTimes lists the batches after the newest one that has had an answer, which took lastRoundTrip.
 	sendTimes     []time.Time
@@ -198,9 +198,13 @@ func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) 
 	p.periodStartTime, p.roundTrips, p.answeredBytes, p.urgentBytes, p.sentBytes = now, p.roundTrips[:0], 0, 0, 0
 }
 
-// followLongerRoute raises the baseline if the limit has no effect on the delay.
+// followLongerRoute raises the baseline if the delay stays the same.
 func (p *pacer) followLongerRoute(ended periodRoundTrips) {
-	if !p.isLimiting() || p.computeDelay(ended.median) <= p.delayTarget {
+	delayMin := p.delayTarget
+	if !p.isLimiting() { // Otherwise the baseline would follow a queue that grows slowly, and no limit would start.
+		delayMin *= onsetDelayRatio
+	}
+	if p.computeDelay(ended.median) <= delayMin {
 		p.delayedPeriods = nil
 		return
 	}

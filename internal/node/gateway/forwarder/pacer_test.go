@@ -131,6 +131,9 @@ func TestLongerRouteEndsItsLimit(t *testing.T) {
 		runWithPacedLoad(t, func(l *pacedLoad) {
 			l.useLedger(func() { l.extraDelay = extraDelay })
 			l.offerOrders(5 * time.Second)
+			if limitedDuration := time.Duration(l.limitedCount) * offerInterval; limitedDuration > 2200*time.Millisecond {
+				l.t.Errorf("a rise by %s limited orders for %s, expected at most 2.2s", extraDelay, limitedDuration)
+			}
 			l.offerOrders(time.Second)
 			require.Equal(l.t, 0, l.limitedCount)
 		})
