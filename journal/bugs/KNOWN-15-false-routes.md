@@ -34,7 +34,7 @@ and its halt outlasts the outage, whereas the open case ends when one of those s
 Not tried: admitting a key as its operator's one successor if a signed block holds that owner's request to register it. That would not help an operator
 whose owner is new as well, and it would admit a key whose registration was rejected, which N13 does not allow.
 
-The fix of NODE-82 does not make the channel safe. It protects a node that has seen the later epoch, and the second case is a node that has seen nothing
-(`node82_peers_on_abandoned_branch.py --before-ledger` still fails). The channel would extend that open case from registered peers to anyone.
+By reading, the fixes of NODE-82 do not make the channel safe. An emptied node now discards abandoned blocks by itself, but only until it first becomes live.
+A signer that was down during the loss, and returns without a ledger link, would still take them from a stranger and halt later. The prototype was not rebuilt.
 
 `known15_unknown_operator.py --one-link` holds the best bound: as soon as one of the three signers reaches the ledger, all catch up and pay.
