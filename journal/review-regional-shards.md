@@ -1,7 +1,7 @@
 # Independent test of regional shards and the replicas' socket options
 
 A model that wrote neither [regional shards](regional-shards.md) nor [the restarts of BBR](round-trip-probes.md) read both and tested them on real processes.
-Each case ran once, for 6 to 35 s, on 4 shared cores without added round trips. Three replicas of `fast` made incompressible blocks of 512 KiB for 11 to 17 signers,
+Each case ran once, for 4 to 35 s, on 4 shared cores without added round trips. Three replicas of `fast` made incompressible blocks of 512 KiB for 11 to 17 signers,
 and the nodes' counters confirmed that regional shards were in use. `kaldera audit` passed after every run.
 
 ## What held
