@@ -47,6 +47,31 @@ No mix was over twice the median, so the search found no slow path. The slowest 
 
 The most expensive single blocks did not change measurably. `FullState/stops/withdraw` with one trade key took 1.39 to 1.74 s before and 1.67 to 1.81 s after in its slowest variant, with the search running beside it.
 
+## Cheaper fills
+
+The mix `short_fills` is the slowest of the search. In its profile and that of `fills`, a seventh of the matching goroutine's time applied level changes far from the best price.
+
+| Change | Part that it shortens | Before, ms a block | After |
+|---|---|---|---|
+| Changes beyond a side's first four pages wait until the best level reaches them | Finding the best level | 29, 32 | 6, 6 |
+| The quotes behind a ladder's crossing ones [rest together](ladder-batches.md) | The operations, with the first change | 144 | 133 |
+| The next large block's event lists are allocated on an idle core, which holds about 45 MB more | Reserving the lists | 5 | Under 1 |
+| The price feed searches the pages of 32 changes together | Applying them to its sums | 9 | 7 |
+
+These are the profiles' means over both mixes. The last three changes were built together. The whole blocks were timed on four cores of a shared Intel Xeon, with two old and two new processes at once, twice:
+
+| Mean ms a block | `fills` | `short_fills` |
+|---|---|---|
+| Before | 229, 236, 262, 277 | 224, 237, 157, 167 |
+| **After** | **204, 202, 204, 227** | **186, 215, 146, 133** |
+| Before, with a load average above 100 | 357, 446, 537 | 242, 290, 258 |
+| After, likewise | 289, 365, 303 | 210, 307, 284 |
+
+Under that load, `peak`, `quotes` and `short_ladders` did not change measurably. The builds had equal state hashes in 22 mixes, and in a second run of 28 also equal orders, trades, ladders and rejections.
+
+The boundary between near and distant changes moves only while none waits. A buy stop's rank can return with another slot after a fork, so a boundary that followed the first page would reorder its changes and keep the wrong slot.
+`TestRankKeepsItsLatestIDWhileTheFirstLevelApproachesIt` fails for that variant, which the random tests passed.
+
 ## Wrong guesses
 
 - We suspected rules version 6. It costs nothing measurable.
@@ -57,5 +82,5 @@ The most expensive single blocks did not change measurably. `FullState/stops/wit
 ## What stands in the way
 
 A replaced quote still costs about 0.6 µs on one core. No line has over 5% of that profile, and each ladder reads what the previous one wrote, so other cores cannot take a part.
-`fills` closes or trades 266,000 orders of scattered accounts in each block, and **its mean is at the interval**. Crossing ladders in the search exceed it by up to 16%. So a filler can still make the lag of such a machine grow slowly, and that of a slower one quickly.
+`fills` closes or trades 266,000 orders of scattered accounts in each block, and its mean is only 9 to 19% below the interval. **So a filler can still make the lag of a slower or busier machine grow.**
 The sure remedy is a lower cap on a block's weight, but 400,000 quotes a second need three quarters of the present one.
