@@ -2,9 +2,12 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -98,4 +101,28 @@ func TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger(t *testing.T) {
 	stage, err := n.waitForFirstUpdate(t, computeID(n.Events[0].Source.Transactions[0]))
 	require.Equal(t, "", stage)
 	require.Equal(t, true, hasCode(err, api.CodeHistoryUnavailable))
+}
+
+func TestBackfillLoadsNoStateUntilItFitsInMemory(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		var hasMemory atomic.Bool
+		n.server.options.checkSecondState = func() error {
+			if !hasMemory.Load() {
+				return errors.New("too little memory")
+			}
+			return nil
+		}
+		const missingCount = 10
+		for range missingCount {
+			n.ApplyBlock()
+		}
+		for range ledger.FinalityDepth + 1 {
+			n.publishBlock()
+		}
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, true, n.server.history.CountUnsavedBlocks() >= missingCount)
+		hasMemory.Store(true)
+		time.Sleep(time.Minute)
+		require.Equal(t, 0, n.server.history.CountUnsavedBlocks())
+	})
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/node/server/stream"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
+	"github.com/kaldera-market/kaldera/internal/util/memorylimit"
 	"github.com/kaldera-market/kaldera/internal/util/panics"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -96,6 +97,8 @@ type Options struct {
 	getTime func() time.Time
 	// getInputDelay, unless nil, replaces the measurement of the wait for the processor.
 	getInputDelay func() time.Duration
+	// checkSecondState, unless nil, replaces memorylimit.CheckSecondState.
+	checkSecondState func() error
 }
 
 // Server serves one node's API.
@@ -195,6 +198,9 @@ func New(options Options) (*Server, error) {
 	s.quoteBlocks = s.feed.Subscribe(0)
 	s.inclusions = prover.NewInclusions(network, &s.recentBlocks)
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	if options.checkSecondState == nil {
+		s.options.checkSecondState = memorylimit.CheckSecondState
+	}
 	if options.getInputDelay == nil {
 		s.options.getInputDelay = s.delayProbe.GetDelay
 	}
@@ -266,7 +272,8 @@ func (s *Server) HandleLedgerConnect() {
 	s.gateway.Forwarder.HandleLedgerConnect()
 }
 
-// loadBackfillChain waits until the node has caught up, so that a backfill never competes with that.
+// loadBackfillChain waits until the node has caught up, so that a backfill never competes with that. It fails if the
+// chain would not fit in memory, because the node would otherwise be killed again after each restart.
 func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*replay.Chain, error) {
 	for s.getNodeStatus().State == api.StateSyncing {
 		if !wait.Sleep(ctx, syncPollInterval) {
@@ -274,6 +281,9 @@ func (s *Server) loadBackfillChain(ctx context.Context, heightMax uint64) (*repl
 		}
 	}
 	if err := s.options.Gate.WaitForRecovery(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.options.checkSecondState(); err != nil {
 		return nil, err
 	}
 	return s.loadNearestChain(ctx, heightMax)

@@ -17,7 +17,8 @@ const (
 	headroomBaseBytes = 2_560 << 20
 	updateInterval    = 100 * time.Millisecond
 	// gcPercentMax bounds the garbage of a small heap that grows before the next update.
-	gcPercentMax = 400
+	gcPercentMax   = 400
+	liveHeapMetric = "/gc/heap/live:bytes"
 )
 
 // Maintain sets the runtime's soft memory limit until ctx ends, and then restores the previous one.
@@ -38,7 +39,7 @@ func AllowGarbage(ctx context.Context, garbageBytes int64, percentMin int) {
 
 // followLiveHeap keeps a setting of the runtime at computeSetting of the live heap, and restores it when ctx ends.
 func followLiveHeap[T comparable](ctx context.Context, swapSetting func(T) T, computeSetting func(liveBytes int64) T) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: liveHeapMetric}}
 	computeCurrent := func() T {
 		metrics.Read(samples)
 		return computeSetting(int64(samples[0].Value.Uint64()))
