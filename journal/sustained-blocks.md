@@ -67,6 +67,8 @@ These are the profiles' means over both mixes. The last three changes were built
 | Before, with a load average above 100 | 357, 446, 537 | 242, 290, 258 |
 | After, likewise | 289, 365, 303 | 210, 307, 284 |
 
+One run of the search's 36 mixes on that machine gave a median of 147 ms. The slowest took 243, 223 and 217 ms, and the last two of those have no fills. The old build did not run beside it.
+
 Under that load, `peak`, `quotes` and `short_ladders` did not change measurably. The builds had equal state hashes in 22 mixes, and in a second run of 28 also equal orders, trades, ladders and rejections.
 
 The boundary between near and distant changes moves only while none waits. A buy stop's rank can return with another slot after a fork, so a boundary that followed the first page would reorder its changes and keep the wrong slot.
