@@ -12,7 +12,7 @@ the deferred level changes, and [the paced batch with withdrawals](bugs/LOAD-1-p
 | Test | Extent | Result |
 |---|---|---|
 | One generator, compiled with release 0.5.0 and with the new core, under rules version 5 | 542 seeds of 60 or 120 blocks on 1 to 8 cores; 296 of them after the deferred level changes. Ladders, stops, swaps, trimming, displacement, evictions, moving prices, forks, snapshots across forks, and restores | Equal state hashes, order events, snapshots and feed prices |
-| Replicas, signers and gateways of both releases on one chain, under `bench traders` | Five runs with 1.07 million calls, both profiles, all fork modes, blocks up to 1.6 MB, and leaders of either release. Processes were killed, paused or wiped within 80 ms of a fork's request. Four runs had a book at its bound. | Equal state hashes and history answers, also after every node's upgrade. The release's audit found no violation. |
+| Replicas, signers and gateways of both releases on one chain, under `bench traders` | Five runs with 1.07 million calls, both profiles, all fork modes, blocks up to 1.6 MB, and leaders of either release. Processes were killed, paused or wiped within 80 ms of a fork's request. Three runs had a book at its bound. | Equal state hashes and history answers, also after every node's upgrade. The release's audit found no violation. |
 | The race detector | Three networks with forks and faults, one of them with regions; three seeds of the generator | No report. One network was overloaded, and many of its calls timed out. |
 | `promisecheck` in `fast`, with `CONDITIONS=true` and 15% forks | One run | Passed |
 | The same without conditions, with 20% forks in all modes and a book of 400 orders | One run of the new code, one of both releases | See below. |
