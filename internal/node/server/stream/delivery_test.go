@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 	"weak"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -17,11 +18,11 @@ import (
 
 func TestOnlyLargeWritesWaitForTheClientsRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		owner, hub, chargedBytes := ledger.Address{1}, newTestHub(), 0
+		owner, hub, chargedBytes, admitted := ledger.Address{1}, newTestHub(), 0, make(chan struct{})
 		maker, sameClient := newTestClient(t, hub), newTestClient(t, hub)
 		maker.chargeBytes = func(byteCount int) error {
 			chargedBytes += byteCount
-			time.Sleep(2 * writeTimeout)
+			<-admitted
 			return nil
 		}
 		sameClient.chargeBytes = maker.chargeBytes
@@ -31,7 +32,8 @@ func TestOnlyLargeWritesWaitForTheClientsRate(t *testing.T) {
 		sameClient.expectMessages(t, "subscribed 0", "update 1")
 		maker.expectMessages(t)
 
-		time.Sleep(time.Hour)
+		time.Sleep(2 * writeTimeout)
+		close(admitted)
 		synctest.Wait()
 		require.NoError(t, maker.ctx.Err())
 		receivedBytes := 0
@@ -74,4 +76,24 @@ func TestEndedSubscriberKeepsNoUnsentUpdate(t *testing.T) {
 		require.Equal(t, true, unsent.Value() == nil)
 		runtime.KeepAlive(slow)
 	})
+}
+
+// The block feed calls PublishRecords, and waits for the page faults of what that allocates.
+func TestExpectedFailureBlockFeedCopiesNoRecordsForASubscriber(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const orderCount = 20_000
+		owner, hub := ledger.Address{1}, newTestHub()
+		newStalledClient(t, hub).subscribeTo(api.TopicAccountPrefix+owner.String(), "")
+		records := newLargeRecords(owner, orderCount)
+		allocatedBytes := countAllocatedBytes(func() { hub.PublishRecords(records, nil, hub.indexed) })
+		require.ExpectedFailure(t, "LIMIT-3", allocatedBytes >= orderCount*int(unsafe.Sizeof(history.Order{})))
+	})
+}
+
+func countAllocatedBytes(run func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
 }

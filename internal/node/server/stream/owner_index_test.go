@@ -2,7 +2,6 @@ package stream
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"unsafe"
@@ -38,11 +37,9 @@ func TestOwnerIndexCopiesTheSelectedRecordsOnce(t *testing.T) {
 		records[index][0] = byte(index / ladderQuotes % 2)
 	}
 	index := indexByOwner(records, func(q *quote) (_, _ ledger.Address) { return ledger.Address{q[0]}, ledger.Address{q[0]} })
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	selected := index.selectRecords(ledger.Address{1})
-	runtime.ReadMemStats(&after)
-	if allocatedBytes, selectedBytes := int(after.TotalAlloc-before.TotalAlloc), len(selected)*len(quote{}); allocatedBytes >= 3*selectedBytes {
+	var selected []quote
+	allocatedBytes := countAllocatedBytes(func() { selected = index.selectRecords(ledger.Address{1}) })
+	if selectedBytes := len(selected) * len(quote{}); allocatedBytes >= 3*selectedBytes {
 		t.Errorf("selecting %d bytes allocated %d", selectedBytes, allocatedBytes)
 	}
 }
