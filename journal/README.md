@@ -174,6 +174,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [sustained-blocks.md](sustained-blocks.md): the mean time of consecutive full blocks, and the search for the slowest mix
 - [trim-scan.md](trim-scan.md): finding the smallest orders in a compact array, with a radix sort
 - [ladder-batches.md](ladder-batches.md): checking and holding the funds of a ladder's side once
+- [review-route-isolation.md](review-route-isolation.md): an independent test of the charges for records, the requests for receipts and the trader stream's changed tags
 - [route-isolation.md](route-isolation.md): what the costliest use of each route, topic and message costs another client, and the charge for records
 - [ledger-pacing.md](ledger-pacing.md): slowing orders by the ledger's delay, when it is the bottleneck
 - [first-calls.md](first-calls.md): the loops that kept gateways overloaded after a surge of first calls

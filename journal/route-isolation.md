@@ -53,8 +53,8 @@ A first version charged a statement only at its end, and left 11 times the idle 
 A first weight for candles ignored their rendering, and left 4.2.
 
 **What stands in the way.** The forwarder visits every transaction that it holds before streams get a block, which takes 6 ms for one client's credit (LIMIT-11). Streams cannot simply go first,
-because a lookup relies on that order. Nobody pays for the bytes that a stream sends, and on loopback one client takes gigabytes a second. Writing small updates first took the trades from 2.8 to about 2.
-The hub also still selects an account's records under its mutex, once for each block: 20 ms at 400,000 quotes a second.
+because a lookup relies on that order. Writing small updates first took the trades from 2.8 to about 2, and [a rate of bytes](bugs/LIMIT-12-uncharged-stream-bytes.md) later took both large topics to 1.1.
+The hub still copies an account's records under its mutex, once for each block.
 
 ## LIMIT-3 on real processes
 
@@ -75,6 +75,7 @@ The set-up error is the script's check that the gateway keeps up. In the last ru
 the machine's steal time. So this virtual machine is at times slow in the kernel, probably at page faults, and a gateway that renders 300 MB a second then falls behind.
 Lists then still work, but a portfolio needs the history at the state's block, and gets `behind`. A history that is over four such blocks behind drops some.
 So the script gives a verdict now, and it is a failure in all three runs of the final code. In the two in which the signer kept up, the gateway was at the ledger's height until the machine slowed.
+[A later profile](bugs/LIMIT-3-makers-topics-grow-the-heap.md) found a leak behind those page faults.
 
 ## A history under 500,000 fills a second
 

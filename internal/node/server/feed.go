@@ -21,7 +21,7 @@ const (
 	gatewayBacklogWeightMax = 1 << 22
 	historyBacklogWeightMax = 1 << 19
 	// gatewayHistoryBacklogWeightMax replaces the history's bound on a gateway, where a lost block also ends every event topic.
-	// It holds 2.5 s of 400,000 quotes a second, which covers the page faults of a growing heap (journal/route-isolation.md).
+	// It holds 2.5 s of 400,000 quotes a second, for the page faults of a growing heap (journal/bugs/LIMIT-3-makers-topics-grow-the-heap.md).
 	gatewayHistoryBacklogWeightMax = 1 << 21
 	// starvedBacklogWeightMax replaces the history's bound on a signer that is starved and behind. Blocks that wait make it take
 	// new memory for each further one, whose page faults can cost as much as the replay (journal/backpressure.md).
