@@ -95,6 +95,16 @@ func TestSuddenlySlowLedgerGetsLittleBeforeTheLimit(t *testing.T) {
 	})
 }
 
+func TestExpectedFailureSuddenlySlowLedgerDelaysNoCancelBeyondASecond(t *testing.T) {
+	var cancelDelayMax time.Duration
+	runWithPacedLoad(t, func(l *pacedLoad) {
+		l.useLedger(func() { l.serviceTime = 4 * offerInterval })
+		l.offerOrders(4 * time.Second)
+		cancelDelayMax = l.cancelDelayMax
+	})
+	require.ExpectedFailure(t, "LIMIT-5", cancelDelayMax > time.Second)
+}
+
 func TestPauseOfTheLedgerLeavesNoLimit(t *testing.T) {
 	for _, pause := range []time.Duration{200 * time.Millisecond, 450 * time.Millisecond, 1500 * time.Millisecond} {
 		runWithPacedLoad(t, func(l *pacedLoad) {
