@@ -82,7 +82,7 @@ func TestQuickAnswerResumesTheProbes(t *testing.T) {
 		nodes.frozenHost.Store(new(require.Value(url.Parse(f.Client().caller.GetURL(f.Client().caller.GetSelected()))).Host))
 		startTime := time.Now()
 		require.Value(f.Client().GetStatus(t.Context()))
-		require.Equal(t, nodepool.RequestProbeDelay+nodepool.ProbeTimeout, time.Since(startTime)) // The clock is simulated.
+		require.Equal(t, 3*nodepool.RequestProbeDelay+nodepool.ProbeTimeout, time.Since(startTime)) // The clock is simulated.
 	})
 }
 

@@ -31,10 +31,10 @@ type Pool struct {
 	probes, statusReads singleflight.Group
 	hasAnswered         atomic.Bool
 	pauseTime           timestamp
-	// allSilentTime is when a round of probes last got no answer from any node.
-	allSilentTime timestamp
-	isLoopback    bool
-	comparisons   comparisonSchedule
+	// allSilentTime is when a round of probes last got no answer from any node, and quickAnswerTime when a request last got one at once.
+	allSilentTime, quickAnswerTime timestamp
+	isLoopback                     bool
+	comparisons                    comparisonSchedule
 	// profile is a ledger.Profile.
 	profile atomic.Uint32
 }
@@ -57,8 +57,8 @@ func (t *timestamp) isWithin(age time.Duration) bool {
 	return time.Since(time.Unix(0, t.Load())).Abs() < age
 }
 
-// WereAllSilent reports whether every node has left a probe unanswered at the same time within OverloadMemory, and no request
-// has had a quick answer since. They are then busy rather than dead, and leaving one would only add a connection and a request to another.
+// WereAllSilent reports whether every node has left a probe unanswered at the same time within OverloadMemory. They are then busy rather
+// than dead, and leaving one would only add a connection and a request to another.
 func (p *Pool) WereAllSilent() bool { return p.allSilentTime.isWithin(OverloadMemory) }
 
 // New returns the Pool of the nodes at nodeURLs, in order of preference.

@@ -32,6 +32,6 @@ func (p *Pool) recordResponseTime(index int, responseTime time.Duration) {
 	peak := &p.nodes[index].responseTime
 	peak.Store(max(int64(responseTime), peak.Load()/2, 1))
 	if responseTime < ProbeTimeout/2 {
-		p.allSilentTime.Store(0)
+		p.quickAnswerTime.setNow()
 	}
 }

@@ -21,15 +21,19 @@ const (
 	// CandidateProbeTimeout also covers the handshakes of a new connection to another region.
 	CandidateProbeTimeout = 1500 * time.Millisecond
 	probedNodesMax        = 8
+	// recoveredProbeDelay replaces RequestProbeDelay while Pool.WereAllSilent holds but a node has since answered quickly, as busy ones also do at times.
+	recoveredProbeDelay = 3 * time.Second
 )
 
 var errUnresponsive = errors.New("the node is unresponsive or stale, and another node is live")
 
 // WatchRequest is WatchNode for a request that the node may hold for holdTime.
 func (c Caller) WatchRequest(ctx context.Context, index int, holdTime time.Duration) (context.Context, func()) {
+	recoveredProbeTime := time.Now().Add(holdTime + recoveredProbeDelay)
 	return c.WatchNode(ctx, index, holdTime+c.ComputeTimeout(index, RequestProbeDelay),
 		func(context.Context) bool {
-			return c.isSendingUpdates(index) || c.pauseTime.isWithin(OverloadMemory) || c.WereAllSilent()
+			mayProbe := !c.WereAllSilent() || (c.quickAnswerTime.Load() > c.allSilentTime.Load() && !time.Now().Before(recoveredProbeTime))
+			return c.isSendingUpdates(index) || c.pauseTime.isWithin(OverloadMemory) || !mayProbe
 		})
 }
 
