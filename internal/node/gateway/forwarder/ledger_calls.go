@@ -45,7 +45,8 @@ func (f *Forwarder) sendBatches(ctx context.Context) {
 		taken := f.pool.takeBatch(batchTransactionsMax, batchBytesMax, time.Now())
 		// The intake paces new transactions, so this pause ends before its next batch.
 		pause, awaitsAllowance := f.pool.batchInterval*7/8, false
-		if f.pool.pacer.isLimiting() {
+		// Small batches would also fill the window, for which even cancels wait.
+		if f.pool.pacer.isLimiting() || f.pool.pacer.isLedgerOverdue(time.Now()) {
 			pause, awaitsAllowance = pacedBatchInterval, f.pool.queue.entryCount > 0
 		}
 		f.mutex.Unlock()

@@ -11,7 +11,7 @@ const (
 	// Besides the urgent transactions, the limit always covers pacedBytesPerSecondMin. That exceeds the 200 orders which the admission
 	// policy admits at any delay.
 	pacedBytesPerSecondMin = 48 << 10
-	// pacedBatchInterval replaces limits.batchInterval while the rate is limited, because large batches cost the ledger less.
+	// pacedBatchInterval replaces limits.batchInterval while the rate is limited or the ledger is overdue, because large batches cost the ledger less.
 	pacedBatchInterval = 80 * time.Millisecond
 	// The rate holds a lane back for at most pacedWaitMax, because its client may send the next cancel through another node.
 	pacedWaitMax = 500 * time.Millisecond
