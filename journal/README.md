@@ -182,3 +182,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-provisional-state.md](review-provisional-state.md): an independent test of the testers' own fixes, and the check of a placement's need for the switch
 - [review-forks-and-replay.md](review-forks-and-replay.md): an independent test of the faster forks and replay, beside release 0.5.0
 - [review-regional-shards.md](review-regional-shards.md): an independent test of regional shards and the replicas' socket options
+- [review-admission.md](review-admission.md): an independent test of the pacing by the ledger, slow gateways and first calls

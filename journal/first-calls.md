@@ -29,7 +29,7 @@ The last change had been tried alone and reverted (slow-gateways.md). It gains o
 
 ## What remains
 
-- For 30 s after all nodes were silent, a read leaves a node that then freezes only at its timeout of 8 s. Streams leave it as before.
+- For 30 s after all nodes were silent, a read leaves a node that then freezes only after 3.7 s, or at its timeout of 8 s if no answer has been quick since. Streams leave it as before.
 - Probes are still over half of the requests: each client finds once that all nodes are silent.
 - The TypeScript client has only the shared probe. A browser does not say why a handshake has failed, and no load generator uses that client.
 - Some first orders are still refused as overloaded, unsigned.

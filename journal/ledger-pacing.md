@@ -51,6 +51,22 @@ We did not separate that change from the lower quota of these runs as the cause 
 
 Without starvation, at 3,000 calls a second, a killed leader gave the slowest region an order p99 of 1.87 s before and 1.82 s after. With region A cut off, the others had 2.6 and 2.2 s. Each is one run.
 
+## The first two seconds
+
+A build that reported cancels by second showed that the two seconds after the quota decide the p99. Later seconds have 0.7 to 1.1 s. A gateway sent about 600 kB before its limit started, in 32 small batches that filled its window.
+So once an answer is half an interval overdue, orders now get the limit's window at the last answered rate, except during a catch-up, and batches are 80 ms apart.
+
+The load is as above. Each figure is one run's cancel p99 in seconds, and old and new alternated except for the first two. A time limit cut off two more runs of the old build. In the runs with a star, some second before the fault already had over 1.3 s. No cancel failed in these.
+
+| Build | 33 s | 15 s |
+|---|---|---|
+| Before | 3.4*, 1.76, 1.76*, 2.0* | 1.48, 1.32 |
+| The window alone | 2.5*, 1.81 | |
+| The window and the larger batches, which is in use | Not run | 1.69*, 3.8*, 1.02, 1.06 |
+
+The gain rests on two quiet runs of each. In four more runs the machine was so overloaded that the generator fell behind: the first two builds both had 10 to 11 s, and 642 to 2,937 failed cancels.
+Starting the limit after one period with a full window gained at most 0.14 s in the Go test, and was dropped.
+
 ## Wrong guesses
 
 These had 3,000 to 10,000 calls a second.
@@ -64,9 +80,7 @@ These had 3,000 to 10,000 calls a second.
 
 ## What stands in the way
 
-- **The onset.** The limit started 0.8 to 1.3 s after the quota, and credit that was already granted is used after that. The ledger's answers then took up to 1.3 s for four seconds, and the gateways' queues needed up to 14 s to drain.
-  That probably decides the p99 of a run of 33 s, but the report does not divide cancels by time.
-  A window that also applies before the onset would bound it. It was not built, because it would also delay the resubmissions after a fork.
+- **The onset.** A gateway learns of the delay only half an interval after an answer was due, and the limit starts 0.7 to 1 s after the quota. The ledger needs about three times as long for what was sent until then.
 - **Fixed costs.** At about a quarter of the load, the replicas still used their whole quota. Signatures were then 20% of their profile, the index 8%, the collector 8%, and the scheduler 14%, which includes the signals of the fault itself.
   On separate machines with 100 signers, a replica used 1.3 cores at a quarter of the peak and 1.6 at the peak. Half of the latter would not even carry the former.
 - **Cancels are a third of the load,** and take their lanes' orders along. So for the first seconds, most of a busy trader's traffic passes the limit.
