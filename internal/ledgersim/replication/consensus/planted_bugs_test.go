@@ -63,7 +63,7 @@ var plantedBugs = []struct {
 	{"a group without a majority is never left", replaceText("join.go", "case answers.isComplete() && !answers.hasGroupWithMajority():", "case false:"), []string{"-run", "GroupWithoutAMajority"}, "no progress"},
 	{"groups exchange messages", replaceText("node.go", "message.GetTerm() != 0 && getGroup", "false && getGroup"), []string{"-run", "AnotherGroup"}, "FAIL: TestMessagesOfAnotherGroup"},
 	{"a restarted member enters the group", replaceText("join.go", "resumed.Members[own.Index] == own.Nonce &&", ""), []string{"-run", "RestartedMember"}, "FAIL: TestRestartedMember"},
-	{"a bare majority resumes", replaceText("resume.go", "s.selectStatuses(Status.isRecovered)", "s.statuses"), []string{"-run", "BareMajority"}, "FAIL: TestBareMajority"},
+	{"a bare majority resumes", replaceText("resume.go", "s.selectStatuses(Status.isResumable)", "s.statuses"), []string{"-run", "BareMajority"}, "FAIL: TestBareMajority"},
 	{"a resume counts by the first membership", replaceText("survey.go", "selectNewest(s.statuses)[0].Memberships", `memberships{NewMembers(3, []string{"machine0", "machine1", "machine2"})}`), []string{"-run", "OldDiskAndTwoLagging"}, "(?s)FAIL: TestOldDiskAndTwo.*-expected"},
 	{"a follower counts the acknowledgements of learners", replaceText("acknowledgements.go", "sorted[(len(sorted)-1)/2]", "slices.Sorted(slices.Values(a.indexes[:]))[IndexCount-1-len(sorted)/2]"), changeSearch, lostBlock},
 	{"a restarted replica campaigns two changes behind", replaceText("members.go", "l.memberships.getCommitted().Position.Index", "0"), []string{"-run", "TwoChangesBehind"}, "FAIL: TestReplicaTwoChanges"},
