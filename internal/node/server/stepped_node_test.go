@@ -86,6 +86,7 @@ func runWithProfile(t *testing.T, profile ledger.Profile, run func(*testing.T, *
 		t.Cleanup(running.Wait)
 		n.publishBlock(n.NewDeposit(seller, replaytest.Coin, 9000, ""))
 		time.Sleep(time.Second)
+		synctest.Wait() // Unlike Sleep, it orders the feed's reads of server.options before the writes of run.
 		run(t, n)
 	})
 }
