@@ -36,7 +36,7 @@ An earlier fix of NODE-82 had failed because it could not.
 
 ## What remains
 
-An emptied node that hears only from nodes with lost blocks, and not from the ledger, follows them. It [starts again](bugs/NODE-82-live-peers-supply-abandoned-blocks.md#provisional-state) or halts when it first sees the new epoch, unless `epoch_min` is set.
+An emptied node that hears only from nodes with lost blocks, and not from the ledger, follows them. It halts with the proof when it first sees the new epoch, unless `epoch_min` is set. An automatic new start [was removed](bugs/NODE-82-live-peers-supply-abandoned-blocks.md#the-automatic-discard-was-removed).
 The deleted peer confirmation caught the case in which those peers stood still, at the price of one block's delay in every start without a ledger link.
 No rule can decide this case from signed data: the same peers may be the only ones that can object to a wrong restore.
 

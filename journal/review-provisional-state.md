@@ -4,7 +4,7 @@ Two models that tested other fixes had fixed bugs themselves. A third read those
 
 | Fix | What was tried | Result |
 |---|---|---|
-| NODE-82 | A loss that no operator had decided, while a new node was still reading the ledger | [A regression](bugs/NODE-82-live-peers-supply-abandoned-blocks.md#the-provisional-states-regression): it deleted the only proof. |
+| NODE-82 | A loss that no operator had decided, while a new node was still reading the ledger | [A regression](bugs/NODE-82-live-peers-supply-abandoned-blocks.md#the-provisional-states-regression): it deleted the only proof. The automatic discard was later removed. |
 | | An emptied node whose only endpoint showed a later epoch under a retired key | It neither started again nor halted. |
 | REPLICA-14 | A node with lost blocks whose ledger link returned after it had loaded a snapshot | [A regression](bugs/REPLICA-14-restarted-node-misses-loss.md): it stayed live. |
 | REPLICA-12 | Six recoveries of two replicas in three, with either or both killed as the proposal passed | Each resumed by itself, and kept its final block. |

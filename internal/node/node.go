@@ -63,10 +63,6 @@ func Run(ctx context.Context, options Options) error {
 	default:
 		defer lock.Close()
 	}
-	return repeatAbandonedRuns(options, func(options Options) error { return listenAndRun(ctx, options) })
-}
-
-func listenAndRun(ctx context.Context, options Options) error {
 	// Timeouts, pings and heartbeats end dead connections, so TCP keep-alive would only add packets for each idle one.
 	apiListener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", options.Config.API.Listen)
 	if err != nil {
@@ -82,6 +78,7 @@ func listenAndRun(ctx context.Context, options Options) error {
 }
 
 func runWithListeners(ctx context.Context, options Options, apiListener, peerListener net.Listener) error {
+	options.isProvisional = isDataDirectoryEmpty(options.Config.DataDirectory)
 	shared, err := newProcess(ctx, options)
 	if err != nil {
 		return err
@@ -119,7 +116,6 @@ func (n *node) createParts() error {
 	n.steps.follower = n.steps.createFollower(verifier)
 	n.status.isLedgerUnreachable = n.steps.follower.IsLedgerUnreachable
 	n.status.getEndpointHeight = func() uint64 { return n.steps.follower.GetHeights().Endpoint }
-	n.status.getDeliveryHeights = n.steps.follower.GetHeights
 	n.status.getDeliveryDelay = n.steps.follower.GetExcessiveDelay
 	n.status.publishInitialStatus()
 	n.prices, err = newPriceSources(n.Config.Price, func() (*protocol.Catalog, bool) {

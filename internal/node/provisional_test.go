@@ -1,19 +1,13 @@
 package node
 
 import (
-	"context"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
-	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -24,53 +18,24 @@ func forwardRequest(writer http.ResponseWriter, request *http.Request, targetURL
 	httputil.NewSingleHostReverseProxy(require.Value(url.Parse(targetURL))).ServeHTTP(writer, request)
 }
 
-// duplicateListener lets a run close its listener without releasing the port.
-func duplicateListener(listener net.Listener) net.Listener {
-	file := require.Value(listener.(*net.TCPListener).File())
-	defer file.Close()
-	return require.Value(net.FileListener(file))
-}
-
-// startWithRepeats is start for a stopped node, with the repeated runs of Run.
-func (n *testNode) startWithRepeats() (runCount *atomic.Int32) {
-	runCount = new(atomic.Int32)
-	apiListener, peerListener := listenOnLoopback(n.t), listenOnLoopback(n.t)
-	n.config.API.Listen, n.config.Peer.Listen = apiListener.Addr().String(), peerListener.Addr().String()
-	ctx, cancel := context.WithCancel(n.t.Context())
-	options := Options{Config: n.config, Logger: n.logger, Environment: fault.NewInjector(n.getFaultsPath(), replaytest.ChainID, n.logger), ignoresStarvation: true}
-	var running sync.WaitGroup
-	running.Go(func() {
-		if err := repeatAbandonedRuns(options, func(options Options) error {
-			runCount.Add(1)
-			return runWithListeners(ctx, options, duplicateListener(apiListener), duplicateListener(peerListener))
-		}); err != nil {
-			n.t.Error(err)
-		}
-	})
-	n.stop = func() { cancel(); running.Wait() }
-	n.t.Cleanup(n.stop)
-	return runCount
-}
-
 // copyPeerBlocks starts n's second node, whose data directory the caller has replaced, without a ledger link. It returns once the node has its peer's head.
-func (n *testNetwork) copyPeerBlocks(ledgerURL string) (runCount *atomic.Int32) {
+func (n *testNetwork) copyPeerBlocks(ledgerURL string) {
 	node, peerHeight := n.nodes[1], n.nodes[0].getStatus().Height
 	node.config.Ledger.URLs = []string{ledgerURL}
 	node.setFaults(fault.Settings{LedgerDisconnected: true})
-	runCount = node.startWithRepeats()
+	node.start()
 	waittest.WaitUntil(n.t, "the node has its peer's head", func() bool { return node.getStatus().Height == peerHeight })
 	require.Equal(n.t, api.StateSyncing, node.getStatus().State)
-	return runCount
 }
 
-func TestEmptiedNodeDiscardsTheAbandonedBlocksThatItHasCopied(t *testing.T) {
+func TestExpectedFailureEmptiedNodeDiscardsTheAbandonedBlocksThatItHasCopied(t *testing.T) {
 	t.Parallel()
 	network := startNetworkWithLostBlocks(t)
 	node := network.nodes[1]
 	node.stop()
 	node.config.DataDirectory = t.TempDir()
 	var queryCount atomic.Int32
-	runCount := network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
+	network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
 		queryCount.Add(1)
 		forwardRequest(writer, request, network.ledger.URL)
 	}}))
@@ -78,36 +43,6 @@ func TestEmptiedNodeDiscardsTheAbandonedBlocksThatItHasCopied(t *testing.T) {
 	waittest.WaitUntil(t, "the node has probed the ledger's old head", func() bool { return queryCount.Load() >= 5 })
 	require.Equal(t, api.StateSyncing, node.getStatus().State)
 	network.produceBlocks(1)
-	waittest.WaitUntil(t, "the node has started again", func() bool { return runCount.Load() == 2 })
-	network.waitForAgreement(node)
-}
-
-func TestNodeThatStartsWithAFileDeletesNothing(t *testing.T) {
-	t.Parallel()
-	network := startNetworkWithLostBlocks(t)
-	node := network.nodes[1]
-	node.stop()
-	node.config.DataDirectory = t.TempDir()
-	path := filepath.Join(node.config.DataDirectory, "notes")
-	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	network.copyPeerBlocks(network.ledger.URL)
-	network.produceBlocks(1)
-	node.setFaults(fault.Settings{})
-	node.waitForResponse("/v1/status", `"state":"halted"`)
-	require.Value(os.Stat(path))
-}
-
-func TestExpectedFailureEmptiedNodeDiscardsAbandonedBlocksAfterARestart(t *testing.T) {
-	t.Parallel()
-	network := startNetworkWithLostBlocks(t)
-	node := network.nodes[1]
-	node.stop()
-	node.config.DataDirectory = t.TempDir()
-	network.copyPeerBlocks(network.ledger.URL)
-	node.stop()
-	network.copyPeerBlocks(network.ledger.URL)
-	network.produceBlocks(1)
-	node.setFaults(fault.Settings{})
 	waittest.WaitUntil(t, "the node has stopped syncing", func() bool { return node.getStatus().State != api.StateSyncing })
 	require.ExpectedFailure(t, "NODE-82", node.getStatus().State == api.StateHalted)
 }
@@ -124,11 +59,10 @@ func TestEmptiedNodeThatHasBeenLiveHaltsForALoss(t *testing.T) {
 	node.config.Ledger.URLs = []string{network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
 		forwardRequest(writer, request, *infoURL.Load())
 	}})}
-	runCount := node.startWithRepeats()
+	node.start()
 	network.waitForAgreement(node)
 	infoURL.Store(new(network.startLaterEpochProxy(3)))
 	node.waitForResponse("/v1/status", `"state":"halted"`)
-	require.Equal(t, 1, int(runCount.Load()))
 }
 
 func TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown(t *testing.T) {
@@ -148,7 +82,7 @@ func TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown(t *testing.T)
 			var infoURL atomic.Pointer[string]
 			var queryCount atomic.Int32
 			infoURL.Store(new(network.startHeadProxy(0, test.shownHeight)))
-			runCount := network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
+			network.copyPeerBlocks(network.startProxy(map[string]http.HandlerFunc{"/v1/info": func(writer http.ResponseWriter, request *http.Request) {
 				queryCount.Add(1)
 				forwardRequest(writer, request, *infoURL.Load())
 			}}))
@@ -156,8 +90,7 @@ func TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown(t *testing.T)
 			waittest.WaitUntil(t, "the node has probed the endpoint", func() bool { return queryCount.Load() >= 5 })
 			require.Equal(t, api.StateSyncing, node.getStatus().State)
 			infoURL.Store(new(network.startLaterEpochProxy(test.proofHeight)))
-			waittest.WaitUntil(t, "the node has seen the later epoch", func() bool { return runCount.Load() > 1 || node.getStatus().State == api.StateHalted })
-			require.Equal(t, 1, int(runCount.Load()))
+			node.waitForResponse("/v1/status", `"state":"halted"`)
 		})
 	}
 }
@@ -183,4 +116,28 @@ func TestEmptiedNodeAheadOfItsEndpointBecomesLiveOnceThatHasCaughtUp(t *testing.
 	waittest.WaitUntil(t, "the endpoint has caught up", func() bool { return queryCount.Load() > 5 })
 	network.produceBlocks(1)
 	network.waitForAgreement(node)
+}
+
+// N6: no header tells whether an operator has decided the loss, and the node may have the only proof.
+func TestSyncingNodeHaltsForTheLossOfBlocksThatOnlyItsPeerHasShown(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, 2)
+	network.produceBlocks(10)
+	network.waitForAgreement(network.nodes...)
+	node := network.nodes[1]
+	node.stop()
+	node.config.DataDirectory = t.TempDir()
+	network.copyPeerBlocks(network.startLaterEpochProxy(3))
+	network.nodes[0].stop()
+	finalHeight := node.getStatus().FinalHeight
+	node.setFaults(fault.Settings{})
+	waittest.WaitUntil(t, "the node has halted or lost its blocks", func() bool {
+		status := node.getStatus()
+		return status.State == api.StateHalted || status.FinalHeight < finalHeight
+	})
+	require.Equal(t, api.StateHalted, node.getStatus().State)
+	node.setFaults(fault.Settings{LedgerDisconnected: true})
+	node.start()
+	node.waitForResponse("/v1/status", `"state":"halted"`)
+	require.Equal(t, "final_fork", node.getStatus().Halt.Cause)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/controller"
-	"github.com/kaldera-market/kaldera/internal/controller/delivery"
 	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/internal/node/server"
@@ -24,7 +23,6 @@ type statusPublisher struct {
 	*process
 	isLedgerUnreachable func() bool
 	getEndpointHeight   func() uint64
-	getDeliveryHeights  func() delivery.Heights
 	getDeliveryDelay    func() time.Duration
 	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
 	hasFrozenState bool
@@ -61,10 +59,11 @@ func (p *statusPublisher) publishInitialStatus() {
 func (p *statusPublisher) publishStatus(source *controller.Controller, identity *ledger.PrivateKey) {
 	p.openCallCount.Store(source.GetOpenCallCount())
 	previous, current := p.publishedStatus, source.GetStatus()
-	if current == previous || p.abandonProvisionalState(source, current) {
+	if current == previous {
 		return
 	}
 	p.publishedStatus = current
+	p.hasBeenLive = p.hasBeenLive || current.State == controller.Live
 	p.attestor.Store(new(source.GetAttestor()))
 	status := p.describeStatus(source, identity)
 	if signers, key := source.Chain().State().Signers(), status.SigningKey; status.State == api.StateLive {

@@ -32,6 +32,8 @@
 
 ## Provisional state
 
+This section and the next describe an attempt, most of which [was removed](#the-automatic-discard-was-removed).
+
 [Epochs](../node-epochs.md) replaced the fixes above. An emptied node that started before the ledger still copied the abandoned blocks, and halted at the new epoch.
 
 - **Fix:** The node no longer guesses the branch. If its data directory was empty at the start and it has never been live, it has attested and served nothing, and holds no evidence of its own.
@@ -56,3 +58,18 @@ The node had the only proof of that loss. It deleted it and became live, against
   Before it discards anything, it logs its signed heads as an error.
 - **What remains:** A node that has heard only from peers cannot tell the two cases apart. It starts again, and only its log keeps the proof.
 - **Test:** `TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown`.
+
+## The automatic discard was removed
+
+The remaining case hid a real loss. A new node without a ledger link copies blocks from its peers. The ledger and those peers return from backups and resume without any flag, and the node's link returns.
+It then deleted the only copy of the lost blocks and reported no halt, against N6. 699c950e has no code that discards a state.
+
+| Option | Why not |
+|---|---|
+| Keep the headers in a file, report them, and start again | The node would still sign on the new branch, and lose the state that an audit needs. N6 promises a halt. |
+| Discard only after an operator's decision | No header records `--abandon-lost-blocks`, and an endpoint's word is unsigned. A signed record needs a new header format. `epoch_min` already states that decision, and prevents the copy. |
+
+- **Decision:** Every node halts for a lost final block again, and none deletes its data directory. NODE-82 is open as at 699c950e: it costs a second emptying.
+- **Kept:** A starting node waits for the later epoch's header, and an emptied one for an endpoint that has reached its final block or for a live peer. Both only delay `live`.
+- **Tests:** `TestSyncingNodeHaltsForTheLossOfBlocksThatOnlyItsPeerHasShown` fails with the discard. The test of the discard and `--before-ledger` are expected failures.
+  The tests of a restart in between and of a directory with a file were deleted, because they covered only the conditions of the discard.

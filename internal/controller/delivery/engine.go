@@ -94,8 +94,6 @@ type Engine struct {
 	epochProof EpochProof
 	// endpointHeight is the highest head in the epoch of epochProof that a ledger endpoint has shown.
 	endpointHeight uint64
-	// earlierEndpointHeight is the greatest value that endpointHeight has had in an earlier epoch.
-	earlierEndpointHeight uint64
 	// peers holds the connected peers in the order of compareRingPositions.
 	peers      []*peer
 	peersByKey map[ledger.PublicKey]*peer

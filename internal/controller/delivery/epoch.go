@@ -45,7 +45,6 @@ func (e *Engine) recordEpoch(verified *ledger.Header, signed []byte) {
 		return
 	}
 	if verified.GetEpoch() > e.epochProof.GetEpoch() {
-		e.earlierEndpointHeight = max(e.earlierEndpointHeight, e.endpointHeight)
 		e.endpointHeight, e.announcer.verifiedHeight, e.store.manifestHeight = 0, 0, 0
 	}
 	e.epochProof = EpochProof{*verified, slices.Clone(ledger.CutSignedHeader(signed))}

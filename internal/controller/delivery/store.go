@@ -236,8 +236,6 @@ type Heights struct {
 	Epoch uint64
 	// Endpoint is the greatest height that a ledger endpoint has shown in Epoch.
 	Endpoint uint64
-	// EarlierEndpoint is the greatest Endpoint before Epoch, and Proof is the lowest known height in Epoch.
-	EarlierEndpoint, Proof uint64
 	// Signed is the greatest height of the own chain, an endpoint, a source or the proof of Epoch.
 	Signed uint64
 }
@@ -247,7 +245,6 @@ func (e *Engine) GetHeights() Heights {
 	return Heights{
 		Received: e.store.headHeight, Final: e.store.finalHeight, Accepted: e.store.heightMax,
 		Stream: e.stream.height, Epoch: e.epochProof.GetEpoch(), Endpoint: e.endpointHeight,
-		EarlierEndpoint: e.earlierEndpointHeight, Proof: e.epochProof.Height,
 		Signed: max(e.store.headHeight, e.stream.height, e.endpointHeight, e.epochProof.Height, e.computeSourceHeight()),
 	}
 }
