@@ -3,6 +3,7 @@ package relayfees
 import (
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -33,6 +34,15 @@ func TestExpectedFailureCancelPassesAnyNumberOfRefusedTransactions(t *testing.T)
 		isRefused = isRefused || f.Admit(f.chain.State(), &noOps[index].Transaction).Code != ""
 	}
 	require.ExpectedFailure(t, "EVM-4", isRefused)
+}
+
+func TestExpectedFailureNextTransactionPassesAWindowFullOfLaterOnes(t *testing.T) {
+	f := newFixture(10_000)
+	ask := protocol.PlaceOrder{ID: 1, Market: replaytest.KALUSD, Side: protocol.Sell, Price: 1000, Quantity: 1}
+	// The later transactions arrive first, and none of them can execute before next.
+	next := f.NewOperations(owner, ask)
+	require.Equal(t, ledger.SubmitMempoolFull, f.submitRepeatedly(owner, ask, 1000)[1].(ledger.SubmitCode))
+	require.ExpectedFailure(t, "EVM-600", f.Admit(f.chain.State(), &next.Transaction).Code == ledger.SubmitMempoolFull)
 }
 
 func TestExpectedFailureAccountWithAllFundsInOrdersRenewsItsSwitch(t *testing.T) {
