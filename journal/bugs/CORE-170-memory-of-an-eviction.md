@@ -25,6 +25,7 @@ For lack of disk space, the node's data was on a loop device in memory, its hist
 **A gap under that limit:** Restarted without its history, the node was killed for lack of memory within 6 s of the start of its backfill, and every restart would repeat that.
 A backfill now fails, and tries again after 30 s, while twice the live heap plus 256 MiB exceeds the machine's memory or the group's limit. The same restart then stayed live and signing for the 55 s of the test, at a peak of 3.46 GiB.
 Our first estimate counted the state as three quarters of the live heap. That node was killed too: after a start, nearly all of the 2.0 GiB are state.
+A [review](../review-late-fixes.md) found that a limit of 256 MiB then refused every backfill, even with 2 MiB of live heap. A heap of up to 32 MiB is no longer checked.
 
 **Still open:**
 

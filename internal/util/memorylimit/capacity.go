@@ -24,8 +24,12 @@ func CheckSecondState() error {
 
 // checkCapacity counts all of liveBytes as state, because a large state is nearly the whole heap of an idle node.
 func checkCapacity(liveBytes, capacityBytes uint64) error {
-	const overheadBytes = 256 << 20 // The binary, the runtime and the least garbage.
-	if neededBytes := 2*liveBytes + overheadBytes; neededBytes > capacityBytes {
+	const (
+		overheadBytes = 256 << 20 // The binary, the runtime and the least garbage.
+		// A node with a smaller heap needs less than overheadBytes, and a control group below that must not refuse its every backfill.
+		uncheckedLiveBytesMax = 32 << 20
+	)
+	if neededBytes := 2*liveBytes + overheadBytes; liveBytes > uncheckedLiveBytesMax && neededBytes > capacityBytes {
 		return fmt.Errorf("a second copy of the state needs about %d MiB of memory in total, but the machine or its control group allows %d MiB",
 			neededBytes>>20, capacityBytes>>20)
 	}
