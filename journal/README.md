@@ -183,3 +183,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-forks-and-replay.md](review-forks-and-replay.md): an independent test of the faster forks and replay, beside release 0.5.0
 - [review-regional-shards.md](review-regional-shards.md): an independent test of regional shards and the replicas' socket options
 - [review-admission.md](review-admission.md): an independent test of the pacing by the ledger, slow gateways and first calls
+- [review-late-fixes.md](review-late-fixes.md): an independent test of the backfill's memory check, the stream limit and slow links
