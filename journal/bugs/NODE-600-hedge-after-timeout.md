@@ -8,6 +8,10 @@
 
 **Fix:** The copy waits at most 3 s. No call failed in the same case.
 
-**Cost:** A ledger that takes over 3 s gets each batch twice.
+That reached only the second endpoint. Another model silenced the first two, and again no later call ended: 2,145 of 3,846 failed, against none with 699c950e. So a submission without an answer now resets the wait to 1.5 s.
 
-**Test:** `TestSubmissionLeavesASlowEndpointThatHasGoneSilent`.
+**Cost:** A ledger that takes over 3 s gets each batch twice. After a timeout, it gets up to four copies until its next answer, as with 699c950e.
+
+**What remains:** With two silent endpoints, the first submissions still time out. In the same case, 159 calls failed. No cancel did, but the slowest took 9.8 s instead of 5.8 s.
+
+**Tests:** `TestSubmissionLeavesASlowEndpointThatHasGoneSilent` and `TestSubmissionAfterATimeoutPassesTwoSilentEndpoints`.

@@ -97,6 +97,23 @@ func TestSubmissionLeavesASlowEndpointThatHasGoneSilent(t *testing.T) {
 	})
 }
 
+func TestSubmissionAfterATimeoutPassesTwoSilentEndpoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{endpoints: []ledgerapi.Client{slowEndpoint{delay: 2 * time.Second, callCount: new(atomic.Int64)}}}
+		require.Value(client.SubmitTransactions(t.Context()))
+		client.endpoints = []ledgerapi.Client{mockEndpoint{isSilent: true}, mockEndpoint{isSilent: true}, mockEndpoint{}}
+		measureSubmission := func() time.Duration {
+			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+			defer cancel()
+			startTime := time.Now()
+			_, _ = client.SubmitTransactions(ctx, nil) // The duration shows whether an endpoint has answered.
+			return time.Since(startTime)
+		}
+		require.Equal(t, callTimeout, measureSubmission())
+		require.Equal(t, 2*submissionHedgeDelay, measureSubmission())
+	})
+}
+
 func TestAccountQueryOfAClientIsNotHedged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, startTime := &Client{endpoints: []ledgerapi.Client{mockEndpoint{isSilent: true}, mockEndpoint{}}}, time.Now()

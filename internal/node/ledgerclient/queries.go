@@ -65,7 +65,7 @@ func (c *Client) GetAccountTable(ctx context.Context) (*ledgerapi.AccountTable, 
 
 // submissionHedgeDelay exceeds a loaded round trip to the leader, so that a batch is rarely sent twice. Twice the last submission's
 // duration is added, because each copy costs a slow ledger another verification. submissionHedgeDelayMax leaves a copy time to be
-// answered within callTimeout, and only an answer can lower that duration again.
+// answered within callTimeout.
 const submissionHedgeDelay, submissionHedgeDelayMax = 1500 * time.Millisecond, 3 * time.Second
 
 // SubmitTransactions is ledgerapi.Client.SubmitTransactions on the first endpoint that answers.
@@ -79,7 +79,11 @@ func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.Signe
 		return results, err
 	}
 	hedgeDelay := min(submissionHedgeDelay+2*time.Duration(c.submissionDuration.Load()), submissionHedgeDelayMax)
-	return callInTurn(ctx, c, int(c.activeIndex.Load()), hedgeDelay, submit)
+	results, err := callInTurn(ctx, c, int(c.activeIndex.Load()), hedgeDelay, submit)
+	if err != nil { // Otherwise no submission would reach a third endpoint within callTimeout while the first two are silent.
+		c.submissionDuration.Store(0)
+	}
+	return results, err
 }
 
 // RequestFunds is ledgerapi.Client.RequestFunds on the first endpoint that answers.
