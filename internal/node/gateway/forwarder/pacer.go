@@ -63,6 +63,8 @@ type pacer struct {
 	periodCount int
 	// delayedPeriods holds the latest periods in a row whose delay would start or lower a limit, up to steadyPeriodCount.
 	delayedPeriods []periodRoundTrips
+	// hasRaisedBaseline is set once followLongerRoute has raised the baseline under the current limit.
+	hasRaisedBaseline bool
 	// sendTimes lists the batches after the newest one that has had an answer, which took lastRoundTrip.
 	sendTimes     []time.Time
 	lastRoundTrip time.Duration
@@ -204,7 +206,10 @@ func (p *pacer) followLongerRoute(ended periodRoundTrips) {
 	if !p.isLimiting() { // Otherwise the baseline would follow a queue that grows slowly, and no limit would start.
 		delayMin *= onsetDelayRatio
 	}
-	if p.computeDelay(ended.median) <= delayMin {
+	// The minimum limit may exceed the ledger's capacity. The window then keeps the queue steady, and each higher baseline would widen it.
+	isAtMinimum := p.isLimiting() && p.bytesPerSecond <= p.urgentRate+pacedBytesPerSecondMin
+	p.hasRaisedBaseline = p.hasRaisedBaseline && p.isLimiting()
+	if (isAtMinimum && p.hasRaisedBaseline) || p.computeDelay(ended.median) <= delayMin {
 		p.delayedPeriods = nil
 		return
 	}
@@ -214,7 +219,7 @@ func (p *pacer) followLongerRoute(ended periodRoundTrips) {
 		least, medianMin, medianMax = min(least, delayed.least), min(medianMin, delayed.median), max(medianMax, delayed.median)
 	}
 	if len(p.delayedPeriods) == steadyPeriodCount && medianMax-medianMin <= p.delayTarget/2 {
-		p.baselines = [2]time.Duration{least, least}
+		p.baselines, p.hasRaisedBaseline = [2]time.Duration{least, least}, true
 	}
 }
 

@@ -150,6 +150,18 @@ func TestLongerRouteEndsItsLimit(t *testing.T) {
 	}
 }
 
+func TestSteadyDelayRaisesTheBaselineOnceAtTheMinimumLimit(t *testing.T) {
+	for bytesPerSecond, expectedBaseline := range map[float64]time.Duration{pacedBytesPerSecondMin: time.Second, 2 * pacedBytesPerSecondMin: 2 * time.Second} {
+		limited := pacer{delayTarget: roundTrip / 4, baselines: [2]time.Duration{roundTrip, roundTrip}, congestionScore: 1, bytesPerSecond: bytesPerSecond}
+		for _, delayedRoundTrip := range []time.Duration{time.Second, 2 * time.Second} {
+			for range steadyPeriodCount {
+				limited.followLongerRoute(periodRoundTrips{least: delayedRoundTrip, median: delayedRoundTrip})
+			}
+		}
+		require.Equal(t, expectedBaseline, limited.getBaseline())
+	}
+}
+
 func TestLimitEndsAlthoughRoundTripsStayAboveTheirLeast(t *testing.T) {
 	runWithPacedLoad(t, func(l *pacedLoad) {
 		l.useLedger(func() { l.serviceTime = 2 * offerInterval })
