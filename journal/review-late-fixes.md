@@ -38,7 +38,8 @@ Four signers and three replicas carried full `standard` blocks. One signer was p
 | 100 Mbit/s | No stream counted as stalled, also without peers. After a pause of 45 s it caught up within 12 s in eight of nine runs. |
 | 25 Mbit/s, a quarter of the requirement | No stall before the pause. After a pause of 21 s it stayed 4 to 11 blocks behind for the observed 54 and 90 s, with 6 and 14 switches. Without the fix it had 8 switches in 90 s, and release 0.5.0 had 5 in 54 s, with a similar lag. Without peers it caught up. |
 
-**Unexplained:** In the ninth run, the signer gave no status with a height for 90 s after the pause, and logged no warning. The script kept neither its exit status nor the rest of its log, so a crash is not ruled out.
+In the ninth run the signer gave no status after the pause, and the script did not keep its exit status. The script's parent shell had exited during that pause.
+Repeating that on purpose gave the same output, and showed that SIGHUP had ended the stopped process. So the test's set-up is the probable cause.
 
 ## Not tried
 
