@@ -184,3 +184,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-regional-shards.md](review-regional-shards.md): an independent test of regional shards and the replicas' socket options
 - [review-admission.md](review-admission.md): an independent test of the pacing by the ledger, slow gateways and first calls
 - [review-late-fixes.md](review-late-fixes.md): an independent test of the backfill's memory check, the stream limit and slow links
+- [review-pacing-fixes.md](review-pacing-fixes.md): an independent test of the fixes that the review of the pacing made, and a comparison of first calls

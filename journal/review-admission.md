@@ -5,9 +5,9 @@ A model that wrote none of them tested the fixes of LIMIT-5, STREAM-4, STREAM-5 
 ## What broke
 
 Three changes caused four bugs, all fixed: [NODE-600](bugs/NODE-600-hedge-after-timeout.md), [NODE-601](bugs/NODE-601-longer-route-refuses-orders.md),
-[CLIENT-600](bugs/CLIENT-600-no-probes-after-silence.md) and [CLIENT-601](bugs/CLIENT-601-order-waits-for-frozen-handshake.md). Nobody else has tested those fixes.
+[CLIENT-600](bugs/CLIENT-600-no-probes-after-silence.md) and [CLIENT-601](bugs/CLIENT-601-order-waits-for-frozen-handshake.md). [Another model](review-pacing-fixes.md) has tested those fixes.
 
-One older bug stays open, and its cause was not traced. On an EVM chain, 3,000 orders in 10 s stalled a funded account's lane, and its `CancelAll` had not returned after 48 s. 699c950e does the same. It resembles EVM-4.
+One older bug stays open, [EVM-600](bugs/EVM-600-later-transactions-fill-the-fee-window.md). On an EVM chain, 3,000 orders in 10 s stalled a funded account's lane, and its `CancelAll` had not returned after 48 s. 699c950e does the same.
 
 ## What held
 
