@@ -179,7 +179,7 @@ The first chain ran 31b1f218. One gateway's machine needed 2.4 times the process
 The first column is the second of three runs. A replacement of a fork keeps its orphan's timestamp, which adds up to 500 ms to the crash's slowest stages.
 The ordinary load is within 1.1 to 1.4 times its limit. The crash's seconds without a fork have a p99 of 0.7 to 0.9 s for all calls, so forks are its whole miss.
 
-## What stands in the way
+### What stood in the way at 699c950e
 
 - **A gateway replays a fork on one core.** It undoes two blocks and applies three, at 75 to 150 ms each, so the new head's results leave 0.8 to 0.9 s after its timestamp. It then needs four blocks to catch up.
 - **A follower's link.** At the peak, 130 of a signer's 190 ms are waiting, and round trips explain about 55. Passing the block on within the region would save about 35 ms (computed), and the peak lacks 12 for payouts in one block. It is not built.
@@ -193,3 +193,97 @@ The ordinary load is within 1.1 to 1.4 times its limit. The crash's seconds with
 
 **Question.** Do the faster forks, the faster delivery and the new admission meet the targets of the crash, the peak, a slow gateway, starved signers, starved replicas and a lost region, with 100 signers, 1 Gbit/s links and the full state?
 One machine has the memory for 12 signers with a tenth of that state, and its links have no limit. The targets are stated for the reference network, so no smaller one answers it. 699c950e runs on the same machines.
+
+### On one machine first
+
+699c950e and b9ed08c9 ran alternately on a quiet 32-core machine. The peak has 12 signers in emulated regions, 8,000 traders, 300,000 idle orders and `--rate 15000 --maker-rate 71000`; the crash and the starved signers add their `--fault`.
+The quotes are the command of [Performance](../docs/performance.md#quotes). The new commit had `--cold-percent 0`. The host withheld 6, 2 and 14 processor seconds from the old rounds, and 66, 17 and 3 from the new ones. No run had a wrong answer.
+
+| Three runs each; p99 of the slowest region | 699c950e | b9ed08c9 |
+|---|---|---|
+| Peak: withdrawal, s | 1.04, 0.76, 0.74 | 0.75, 0.73, 0.77 |
+| Its payouts in 1 block | 90%, 100%, 100% | 100% each |
+| Its batch in the mempool, p99, ms | 303, 208, 204 | 154, 147, 155 |
+| Crash: withdrawal, s | 1.68, 1.19, 1.27 | 1.23, 1.47, 1.15 |
+| Its orders, s | 0.68, 0.66, 0.63 | 0.64, 0.60, 0.56 |
+| Starved signers: withdrawal, s | 3.46, 3.09, 3.14 | 2.98, 2.64, 2.61 |
+| 400,000 quotes: payouts in 1 block | 52%, 100%, 99% | 100% each |
+| Their batch in the mempool, p99, ms | 1,943, 208, 293 | 164, 156, 152 |
+
+The crash's ranges overlap, so one machine shows no gain there. An earlier report that the fixes before 14202eb6 had slowed the peak by 60 ms was not explained, and the new peak is no slower than the old one.
+In `standard` (25 signers, 10,000 calls a second), withdrawal p99 was 6.41, 6.23 and 6.28 s at 699c950e, and 6.32, 6.31 and 6.26 s at 2c009d8d. Order p99 was 3.57, 3.35 and 3.39 s against 3.42, 3.42 and 3.41.
+
+### Halfway: 203cd277
+
+This run showed what was left, on other machines than the next table's. Each figure is one run.
+
+| Case | Withdrawal p99 in A, B, C and D, s | Payouts | Batch in the mempool, ms |
+|---|---|---|---|
+| Peak | 0.99, 1.14, 1.07, 1.37 | 87% in 1 block | 233, 275 |
+| Crash | 1.68, 1.81, 1.90, 1.74 | 1.7% in 5 blocks | 288, 481 |
+| A slow gateway in C | 0.71, 0.72, 0.80, 0.79 | All in 1 block | 164, 201 |
+| Starved signers | 3.67, 4.38, 3.72, 4.98 | Up to 13 blocks | 1,149, 3,209 |
+
+The crash's fifth block turned out to be a rule's, and not the machines' ([fork-latency.md](fork-latency.md)).
+
+### On separate machines: 0a579d37
+
+Both commits ran on the same 129 machines, and none was replaced. The host took up to 3 of a replica's 8 cores, and up to 2 of a signer's 4. Each crash had a new chain with the same seed of the forks.
+The order was: crash (new, old, new); two peaks, the slow gateway, starved replicas and starved signers (new, one chain); a peak and starved replicas (old); a crash (new); a peak and the lost region (new).
+**699c950e ran only once for each case.** Its benchmark connects every trader before the load. The new one leaves a tenth cold, and reports their first calls apart from these figures.
+
+**One earlier crash run, of 9c7b8e27, has no check.** The script that drove the machines stopped the ledger 4 s after the load, while calls were open. Until then it was the worst run: withdrawal p99 2.2 to 2.8 s, order p99 up to 2.7 s,
+and 7,314 orders and ladders refused as `overloaded`. The host took 2.7 cores from its leader, which needed up to 400 ms to build a block, and the gateways' [pacing](ledger-pacing.md) probably reacted to that. The run of 699c950e after it did not finish its set-up in time.
+
+| | Limit | Peak, 699c950e | Peak, three runs | Crash, 699c950e | Crash, three runs |
+|---|---|---|---|---|---|
+| Withdrawal p99, slowest region, s | 0.65; 1.15 | 1.51 | **1.18**, 0.85, **1.10** | 2.09 | **2.20, 1.69, 2.15** |
+| In the other regions | | 0.99 to 1.11 | 0.70 to 0.85 | 1.86 to 2.01 | 1.44 to 1.75 |
+| Of all withdrawals | | 1.33 | 0.95, 0.84, 0.86 | 2.02 | 1.75, 1.63, 1.61 |
+| Order p99, slowest region, s | 0.40; 0.9 | 1.25 | 0.77, 0.60, 0.66 | 1.03 | **1.07**, 0.89, 0.76 |
+| Cancel p99 | | 1.24 | 0.67, 0.57, 0.60 | 1.03 | 0.85, 0.87, 0.76 |
+| First orders, p99, all regions | | | 0.93, 0.62, 0.73 | | 1.03, 1.14, 0.81 |
+| Payouts in 1 block | | 86% | 100% each | 3% | 8%, 10%, 31% |
+| In 4 blocks; in 5 or more | | | | 6%; 8% | 7%, 9%, 7%; 0.7%, 0.5%, 0 |
+| The last refund, s | | | | 50 | 40, 39, 40 |
+| Failed calls | | 0 | 0 | 0 | 0 |
+
+The stages are those of the last run of each case, in milliseconds after the block's timestamp, as the median and the slowest 1%.
+
+| | Limit | Peak, 699c950e | Peak | Crash, 699c950e | Crash |
+|---|---|---|---|---|---|
+| The leader has built the block | 0 | 4, 10 | 5, 8 | 5, 64 | 6, 37 |
+| It has committed it | 70 | 89, 102 | 90, 98 | 93, 191 | 91, 160 |
+| Arrived at half of the signers | 42 | 123, 173 | 99, 108 | 126, 694 | 100, 393 |
+| At 90% | 77 | 169, 622 | 133, 144 | 161, 780 | 132, 689 |
+| At the last | 77 | 215, 672 | 171, 225 | 187, 804 | 164, 740 |
+| Signed by half | 42 | 165, 216 | 131, 140 | 180, 844 | 142, 690 |
+| By 90% | 77 | 215, 676 | 173, 187 | | |
+| By the last | 77 | 311, 731 | 223, 327 | | |
+| The batch is in the mempool | 82 | 225, 305 | 181, 212 | 294, 683 | 241, 384 |
+| First 90%: waiting; verifying or behind; computing | | 130; 2; 38 | 96; 3; 30 | | |
+| Last 10%: a late block; a slower machine | | 82%; 18% | 83%; 17% | | |
+| Applied by half of the gateways | | 167, 234 | 134, 158 | 184, 660 | 146, 343 |
+| A signer's cores; Mbit/s sent; disk busy | | 0.40; 1; 1% | 0.40; 17; 9% | 0.51; 2; 1% | 0.46; 19; 9% |
+| A gateway's | | 1.27; 13; 1% | 1.44; 18; 10% | 1.41; 16; 1% | 1.53; 21; 10% |
+| The leader's | | 1.63; 179; 1% | 1.61; 95; 2% | 2.19; 218; 2% | 2.02; 110; 2% |
+
+These changes ran together. [regional-shards.md](regional-shards.md), [round-trip-probes.md](round-trip-probes.md), [sustained-blocks.md](sustained-blocks.md), [page-faults.md](page-faults.md) and [fork-latency.md](fork-latency.md) have what was measured of each by itself.
+The nodes' disks are busier than at 699c950e, and the cause was not traced.
+
+| One run each | 699c950e | 0a579d37 |
+|---|---|---|
+| A gateway in C runs 40% of the time, at the ordinary load | | Withdrawal p99 0.79 s; 0.75 in C |
+| 45 signers get half of the processor time that they need | | Withdrawal p99 4.15 s; cancel p99 0.74 s. 281,000 orders and ladders were refused, and deposits waited up to 15 s at the p99. |
+| The replicas get half | Collapse: cancel p99 28 s, 3,634 failed cancels, blocks up to 9 s apart, and under 1% of the calls completed in the worst 3 s | Cancel p99 0.99 s, no failed cancel, and at least 52% of the calls completed in every 3 s. Accepted orders waited up to 11 s at the p99, and so did deposits. |
+| Region A is cut off for 15 s, at the ordinary load | | The next block after 1.22 s; every payout in at most 2 blocks; no failed call outside A |
+
+## What stands in the way
+
+- **A fork costs a withdrawal 4 blocks in the crash.** With a quarter of the signers out, the batch needs region C, and reaches the leader after 241 to 279 ms. So a payout usually takes 2 blocks, and a fork of depth 2 repeats those.
+  7 to 9% of the payouts took 4 blocks, which with the wait for a block and the round trips is 1.3 to 1.6 s. Meeting 1.5 s needs the batch about 40 ms sooner, or signatures that survive a fork.
+- **Signers wait 100 ms for a block, against a limit of 42 to 77.** The leader commits at 90 ms, and no signer starts before its replica knows that. Applying a block before its commit would hide most of the replay's 30 to 39 ms. It is not built.
+- **A few withdrawals in one region decide the p99.** A region has only 220 to 290 in a run, so its p99 is the third slowest. In two crash runs, four in B took 2.1 to 2.4 s, although one of those runs had no payout above 4 blocks. They were not traced.
+- **C at the peak** missed 0.9 s in both runs that were the first load on their chain, and met it in the one that followed another. All calls were slowest in the first 3 s of those runs, which suggests cold gateways. That was not isolated.
+- **Full blocks of crossing ladders** take 202 to 243 ms of the 250 on an idle machine, and more than the interval on a busy one.
+- **The reserve for deposits** takes 100 slots of every fifth block, so a bank run can use at most 95.5%.
