@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,14 +20,15 @@ type switchRequest struct {
 	operationIndex int
 }
 
-// hasFailed reports whether r is known to have left the switch as it was. A fork can still execute a rejected operation, and the
-// switch is then set anyway.
+// isRejected reports whether the last outcome of r is a rejection. Until that is final, a fork can still execute r.
+func (r switchRequest) isRejected() bool {
+	outcome := cmp.Or(r.call.finalOutcome, r.call.entry.claimed)
+	return outcome != nil && r.operationIndex < len(outcome.Operations) && outcome.Operations[r.operationIndex].Status == api.OperationRejected
+}
+
+// hasFailed reports whether r can never execute.
 func (r switchRequest) hasFailed() bool {
-	e := r.call.entry
-	if e.hasFailed {
-		return true
-	}
-	return e.claimed != nil && r.operationIndex < len(e.claimed.Operations) && e.claimed.Operations[r.operationIndex].Status == api.OperationRejected
+	return r.call.entry.hasFailed || (r.call.finalOutcome != nil && r.isRejected())
 }
 
 func (r switchRequest) isRemoval() bool { return r.ScheduleCancelAll == protocol.ScheduleCancelAll{} }
@@ -70,8 +72,8 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 	if followsClock {
 		conditions.PlacementDeadline = protocol.NewPlacementDeadline(nowMs, head.IntervalMs)
 	}
-	// The ledger orders transactions only within a lane. A switch that ends while the call waits was still meant to cover it.
-	conditions.NeedsSwitch = isDataLane && s.expectsSwitch(nowMs-min(nowMs, uint64(time.Since(call.registration.startTime).Milliseconds())), head.Height)
+	// The ledger orders transactions only within a lane.
+	conditions.NeedsSwitch = isDataLane && s.expectsSwitch(call.registration, nowMs, head.Height)
 	for index := range operations {
 		operation, existing, err := protocol.DecodeWithConditions(operations[index].Data)
 		if err != nil {
@@ -94,16 +96,24 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 	return operations, requests
 }
 
-// expectsSwitch reports whether the switch that the Trader has asked for last should run at timeMs and after the block at height.
-func (s *Sender) expectsSwitch(timeMs, height uint64) bool {
+// expectsSwitch reports whether a switch of the Trader was meant to cover call. height is that of the newest signed header.
+// A switch that ends or fails while the call waits still counts, and so does one whose rejection a fork can undo.
+func (s *Sender) expectsSwitch(call *callRegistration, nowMs, height uint64) bool {
+	if len(s.switchRequests) == 0 {
+		return false
+	}
+	callTimeMs := nowMs - min(nowMs, uint64(time.Since(call.startTime).Milliseconds()))
+	for _, node := range s.nodes {
+		height = max(height, node.height)
+	}
 	for _, request := range slices.Backward(s.switchRequests) {
-		if request.hasFailed() {
-			continue
+		switch {
+		case request.hasFailed() && request.call.callCountAtResolution < call.ordinal:
+		case request.Deadline.TimeMs > callTimeMs || request.Height > height:
+			return true
+		case !request.hasFailed() && !request.isRejected():
+			return false
 		}
-		for _, node := range s.nodes {
-			height = max(height, node.height)
-		}
-		return request.Deadline.TimeMs > timeMs || request.Height > height
 	}
 	return false
 }
@@ -115,9 +125,9 @@ func (s *Sender) recordSwitchRequests(added []switchRequest) {
 	}
 	var kept []switchRequest
 	for _, request := range s.switchRequests {
-		switch isDone := request.call.entry.submission.isDone(); {
-		case isDone && request.hasFailed():
-		case isDone:
+		switch {
+		case request.hasFailed():
+		case request.call.entry.submission.isDone() && !request.isRejected():
 			kept = append(kept[:0], request)
 		default:
 			kept = append(kept, request)

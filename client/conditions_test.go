@@ -76,6 +76,8 @@ func TestOrderNeedsTheSwitchWhileThatShouldRun(t *testing.T) {
 		f.base.produceBlocks(finalBlocks)
 		f.setBehaviors(reportsRejections)
 		f.readConditions(newTestSwitch(time.Minute))
+		require.Equal(t, true, needsSwitch()) // A fork can still execute the request.
+		f.base.produceBlocks(finalBlocks)
 		require.Equal(t, false, needsSwitch())
 		require.Equal(t, 2, len(f.sender.switchRequests))
 	})
@@ -92,5 +94,33 @@ func TestOrderThatWaitsPastTheEndOfItsSwitchStillNeedsIt(t *testing.T) {
 		f.base.produceBlocks(1)
 		f.requireExecuted("ScheduleCancelAll", "PlaceOrder")
 		require.Equal(t, true, f.getLastConditions().NeedsSwitch)
+	})
+}
+
+func TestOrderThatWaitsPastTheFinalRejectionOfItsSwitchStillNeedsIt(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
+		f.setBehaviors(reportsRejections)
+		f.readConditions(newTestSwitch(time.Minute))
+		f.base.produceBlocks(1)
+		release := f.blockNextPreflight()
+		f.startOrder()
+		f.base.produceBlocks(1)
+		require.Equal(t, 0, f.sender.GetStats().PendingCount)
+		release()
+		f.base.produceBlocks(1)
+		f.requireExecuted("ScheduleCancelAll", "PlaceOrder")
+		require.Equal(t, true, f.getLastConditions().NeedsSwitch)
+	})
+}
+
+func TestOrderNeedsTheSwitchWhoseRemovalIsProvisionallyRejected(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
+		f.readConditions(newTestSwitch(time.Minute))
+		f.base.produceBlocks(finalBlocks)
+		f.setBehaviors(reportsRejections)
+		f.readConditions(protocol.ScheduleCancelAll{})
+		require.Equal(t, true, f.readConditions(protocol.PlaceOrder{}).NeedsSwitch)
 	})
 }

@@ -52,6 +52,8 @@ type traderCall struct {
 	changed      wait.Signal
 	progress     Progress
 	finalOutcome *api.TransactionLookup
+	// callCountAtResolution is driver.callCount when the entry was resolved.
+	callCountAtResolution uint64
 	// hasReturnedEarly is set if the call has returned before finality. returnedResults is what it has reported as settled, and
 	// hasReturnedError says that this came with an error.
 	hasReturnedEarly, hasReturnedError bool

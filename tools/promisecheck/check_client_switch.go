@@ -63,8 +63,9 @@ func (c *checker) listSwitchRequests(sender ledger.Address) []switchRequest {
 }
 
 // listPossibleSwitches returns each request that can have been the client's last one without a known failure when it signed
-// operation operationIndex of sent, which has executed. The zero value stands for no request.
-func (c *checker) listPossibleSwitches(sent *request, operationIndex int) (possible []protocol.ScheduleCancelAll) {
+// operation operationIndex of sent, which has executed. The zero value stands for no request. A rejection that a fork has undone
+// can explain that the operation needs a switch, but never that it needs none.
+func (c *checker) listPossibleSwitches(sent *request, operationIndex int, needsSwitch bool) (possible []protocol.ScheduleCancelAll) {
 	final, isDecided := c.transactions[sent.Outcome.ID], false
 	if final.Lane != protocol.LaneData {
 		return []protocol.ScheduleCancelAll{{}}
@@ -80,7 +81,7 @@ func (c *checker) listPossibleSwitches(sent *request, operationIndex int) (possi
 			cmp.Or(cmp.Compare(other.getSequence(), final.Sequence), cmp.Compare(other.operationIndex, operationIndex)) > 0:
 		case other.call.Outcome.Operations[other.operationIndex].Status != api.OperationRejected:
 			possible = append(possible, other.ScheduleCancelAll)
-			isDecided = !isConcurrent || !c.canHaveOrphan(other.transaction.height)
+			isDecided = !needsSwitch || !isConcurrent || !c.canHaveOrphan(other)
 		case isConcurrent:
 			possible = append(possible, other.ScheduleCancelAll)
 		}
@@ -91,15 +92,19 @@ func (c *checker) listPossibleSwitches(sent *request, operationIndex int) (possi
 	return possible
 }
 
-// canHaveOrphan reports whether a fork just before or at height can have replaced another result of a transaction at that height.
-func (c *checker) canHaveOrphan(height uint64) bool {
-	return c.isForked(height) || c.isForked(height-1)
+// canHaveOrphan reports whether a fork can have replaced another result of executed: one just before or at its height, or at a height
+// at which a node has reported it.
+func (c *checker) canHaveOrphan(executed switchRequest) bool {
+	height := executed.transaction.height
+	return c.isForked(height) || c.isForked(height-1) || slices.ContainsFunc(c.stageReports, func(report *stageReport) bool {
+		return report.ID == executed.call.Outcome.ID && report.Stage == api.StageIncluded && c.isForked(report.InclusionHeight)
+	})
 }
 
 // checkNeedsSwitch requires needsSwitch exactly if the switch that the client had requested last was running at the start of sent.
 // The recorder's switches end at a time, and never at a height.
 func (c *checker) checkNeedsSwitch(r *result, sent *request, operationIndex int, needsSwitch bool) {
-	possible, startTimeMs := c.listPossibleSwitches(sent, operationIndex), c.StartTimeMs+sent.StartMs
+	possible, startTimeMs := c.listPossibleSwitches(sent, operationIndex, needsSwitch), c.StartTimeMs+sent.StartMs
 	if needsSwitch {
 		r.evidence["placements_that_need_a_switch"]++
 		r.require(slices.ContainsFunc(possible, func(last protocol.ScheduleCancelAll) bool {

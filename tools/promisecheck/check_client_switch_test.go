@@ -19,8 +19,8 @@ func TestNeedsSwitchMustMatchTheLastRequestInTheLane(t *testing.T) {
 	const runningMs, endedMs, beforeMs, duringMs = 20_000, 8_000, 9_000, 11_000
 	running := switchCall{1, runningMs, beforeMs, false}
 	for name, test := range map[string]struct {
-		calls                               []switchCall
-		hasFork, acceptsSet, acceptsCleared bool
+		calls                                               []switchCall
+		hasFork, hasEarlyOrphan, acceptsSet, acceptsCleared bool
 	}{
 		"no request":                   {acceptsCleared: true},
 		"running":                      {calls: []switchCall{running}, acceptsSet: true},
@@ -35,11 +35,17 @@ func TestNeedsSwitchMustMatchTheLastRequestInTheLane(t *testing.T) {
 		"refused":                      {calls: []switchCall{{0, runningMs, beforeMs, false}}, acceptsCleared: true},
 		"refused during the call":      {calls: []switchCall{{0, runningMs, duringMs, false}}, acceptsSet: true, acceptsCleared: true},
 		"final after a fork":           {calls: []switchCall{running}, hasFork: true, acceptsSet: true},
-		"possibly rejected, and final": {calls: []switchCall{{1, runningMs, duringMs, false}}, hasFork: true, acceptsSet: true, acceptsCleared: true},
+		"possibly rejected, and final": {calls: []switchCall{{1, runningMs, duringMs, false}}, hasFork: true, acceptsSet: true},
+		"removal possibly rejected":    {calls: []switchCall{running, {2, 0, duringMs, false}}, hasFork: true, acceptsSet: true, acceptsCleared: true},
+		"removal in an early orphan":   {calls: []switchCall{running, {2, 0, duringMs, false}}, hasEarlyOrphan: true, acceptsSet: true, acceptsCleared: true},
 	} {
 		c := &checker{record: &record{}, finalChain: finalChain{transactions: map[ledger.Hash]finalTransaction{}}}
 		if test.hasFork {
 			c.Forks = []ledgerapi.Fork{{FirstHeight: 7, TipHeight: 7}}
+		}
+		if test.hasEarlyOrphan {
+			c.Forks = []ledgerapi.Fork{{FirstHeight: 3, TipHeight: 4}}
+			c.stageReports = []*stageReport{{ID: ledger.Hash{2}, Stage: api.StageIncluded, InclusionHeight: 3}}
 		}
 		addOutcome := func(sent *request, sequence uint64, isRejected bool) {
 			sent.Outcome = &api.TransactionLookup{ID: ledger.Hash{byte(sequence)}, Operations: make([]api.OperationOutcome, 1)}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -16,6 +17,20 @@ import (
 // version6Fixture is a real record of rules version 6, with 4 nodes, 7 traders, forks and a fall of the price. To keep it small, it lacks
 // statuses, proofs and stages, and has only node 1's responses and a sample of the read and subscription trials.
 const version6Fixture = "testdata/record-v6.jsonl.gz"
+
+// version6Violation starts the only violation in version6Fixture, whose client ignored a switch that an orphaned block had rejected.
+const version6Violation = "operation 0 of transaction 8da178276c6638b37f91b14c1003b936744677f6ee5a0800bbdc208676d9628e needs no switch"
+
+// removeViolation requires a violation with prefix in results, and removes it.
+func removeViolation(t *testing.T, results []*result, prefix string) {
+	for _, checked := range results {
+		if index := slices.IndexFunc(checked.violations, func(violation string) bool { return strings.HasPrefix(violation, prefix) }); index >= 0 {
+			checked.violations = slices.Delete(checked.violations, index, index+1)
+			return
+		}
+	}
+	t.Errorf("no violation starts with %q", prefix)
+}
 
 // replaceInReads replaces pattern in every response and page of route.
 func replaceInReads(route, pattern, replacement string) func(*record) {

@@ -3,9 +3,11 @@ import { expect, onTestFinished, test, vi } from "vitest";
 import { ConditionPolicy, outrunsClock } from "../src/delivery/condition-policy.js";
 import { decodeRecord } from "../src/delivery/record.js";
 import { Submission } from "../src/delivery/submission.js";
-import { buildOrder, encodeOperation, type Operation, type SubmissionRecord } from "../src/index.js";
+import { buildOrder, encodeOperation, generateKey } from "../src/index.js";
+import type { Operation, SubmissionRecord, wire } from "../src/index.js";
 import type { Trust } from "../src/node/trust.js";
 import { appendConditions, computeExchangeId, type Conditions } from "../src/protocol/conditions.js";
+import { wrapOperation } from "../src/protocol/operation.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, CUSTODY_ADDRESS, startFakeNode } from "./fake-node.js";
 
@@ -104,4 +106,39 @@ test("on an EVM chain, a payment to another account names a wallet from rules ve
     return suffix;
   };
   expect([await readSuffix(6, other), await readSuffix(6, account), await readSuffix(5, other)]).toEqual([[8], [], []]);
+});
+
+test("an order needs a rejected switch unless that rejection was final before the order's call", async () => {
+  const { order } = await startClient(6);
+  const trust = { reportedRules: { version: 6 }, getHead: () => undefined, getTimeMs: Date.now } as unknown as Trust;
+  const policy = new ConditionPolicy({ getNetwork: vi.fn() }, trust, generateKey().address);
+  const sendOperation = async (operation: Operation, callTimeMs = Date.now()) => {
+    const [submission, send] = [new Submission({} as SubmissionRecord), vi.fn()];
+    const context = { custodyAddress: CUSTODY_ADDRESS, callTimeMs, callHeight: 0 };
+    await policy.sendOperations([wrapOperation(operation)], context, send.mockResolvedValue(submission));
+    const reportStatus = (status: string, final: boolean): void => {
+      const outcome = { inclusion: { height: 1, final }, operations: [{ status }] } as wire.TransactionLookup;
+      submission.setProgress({ stage: final ? "final" : "included", outcome });
+    };
+    return { reportStatus, send };
+  };
+  const expectNeedsSwitch = async (needsSwitch: boolean, callTimeMs?: number): Promise<void> => {
+    const payload = appendConditions(encodeOperation(order), buildPlacement(needsSwitch));
+    expect((await sendOperation(order, callTimeMs)).send).toHaveBeenCalledWith([{ kind: "data", payload }]);
+  };
+
+  const rejected = await sendOperation(buildSwitch(60_000));
+  rejected.reportStatus("rejected", false);
+  await expectNeedsSwitch(true);
+  vi.setSystemTime(NOW_MS + 1);
+  rejected.reportStatus("rejected", true);
+  await expectNeedsSwitch(true, NOW_MS);
+  await expectNeedsSwitch(false);
+
+  (await sendOperation(buildSwitch(60_000))).reportStatus("applied", true);
+  const removal = await sendOperation({ kind: "schedule_cancel_all", height: 0 });
+  removal.reportStatus("rejected", false);
+  await expectNeedsSwitch(true);
+  removal.reportStatus("applied", true);
+  await expectNeedsSwitch(false);
 });

@@ -31,7 +31,8 @@ interface SwitchRequest {
   operationIndex: number;
   /** It is absent while the operation is being sent. */
   submission?: Submission;
-  isUnsent?: boolean;
+  /** The time from which it was known that the operation can never execute. */
+  failureTimeMs?: number;
 }
 
 export interface SendContext {
@@ -95,11 +96,11 @@ export class ConditionPolicy {
     });
     try {
       const submission = await send(conditional);
-      for (const request of requests) request.submission = submission;
+      for (const request of requests) this.#watchFailure(request, submission);
       this.#watchRejections(submission);
       return submission;
     } catch (error) {
-      for (const request of requests) request.isUnsent = true;
+      for (const request of requests) request.failureTimeMs = this.trust.getTimeMs();
       throw error;
     }
   }
@@ -140,19 +141,35 @@ export class ConditionPolicy {
     });
   }
 
+  #watchFailure(request: SwitchRequest, submission: Submission): void {
+    request.submission = submission;
+    const recordFailure = (): void => {
+      const { status } = submission.state;
+      if (status === "failed" || (status === "final" && isRejected(request))) {
+        request.failureTimeMs ??= this.trust.getTimeMs();
+      }
+    };
+    submission.subscribe(recordFailure);
+    recordFailure();
+  }
+
   /** It forgets the requests that have failed for good, and those before one that has succeeded for good. */
   #addSwitchRequest(account: string, request: SwitchRequest): SwitchRequest {
-    const hasEnded = ({ submission, isUnsent }: SwitchRequest): boolean =>
-      isUnsent === true || ["final", "failed"].includes(submission?.state.status ?? "");
-    const live = (this.#switchRequests.get(account) ?? []).filter((other) => !(hasEnded(other) && hasFailed(other)));
-    this.#switchRequests.set(account, [...live.slice(Math.max(0, live.findLastIndex(hasEnded))), request]);
+    const live = (this.#switchRequests.get(account) ?? []).filter(({ failureTimeMs }) => failureTimeMs === undefined);
+    const lastFinalIndex = live.findLastIndex(({ submission }) => submission?.state.status === "final");
+    this.#switchRequests.set(account, [...live.slice(Math.max(0, lastFinalIndex)), request]);
     return request;
   }
 
-  /** Reports whether the last switch that this client has asked for should be running at timeMs or height, even if no block has it yet. */
+  /** Reports whether a switch of this client was meant to cover a call at timeMs and height, even if no block has it yet.
+   * One that fails while the call waits still counts, and so does one whose rejection a fork can undo. */
   #isSwitchRunning(account: string, timeMs: number, height: number): boolean {
-    const end = this.#switchRequests.get(account)?.findLast((request) => !hasFailed(request))?.end;
-    return end !== undefined && (end.timeMs > 0 ? timeMs < end.timeMs : height < end.height);
+    const isRunning = ({ end }: SwitchRequest): boolean => (end.timeMs > 0 ? timeMs < end.timeMs : height < end.height);
+    const deciding = this.#switchRequests.get(account)?.findLast((request) => {
+      if (request.failureTimeMs !== undefined) return timeMs < request.failureTimeMs && isRunning(request);
+      return isRunning(request) || !isRejected(request);
+    });
+    return deciding !== undefined && isRunning(deciding);
   }
 }
 
@@ -162,7 +179,6 @@ export function outrunsClock(chainId = "", intervalMs = 0): boolean {
   return chainId.startsWith(DEVNET_CHAIN_ID_PREFIX) && intervalMs > 0 && intervalMs < 1000;
 }
 
-function hasFailed({ submission, operationIndex, isUnsent }: SwitchRequest): boolean {
-  const outcome = submission?.progress.outcome?.operations[operationIndex];
-  return isUnsent === true || submission?.state.status === "failed" || outcome?.status === "rejected";
+function isRejected({ submission, operationIndex }: SwitchRequest): boolean {
+  return submission?.progress.outcome?.operations[operationIndex]?.status === "rejected";
 }
