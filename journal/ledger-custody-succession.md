@@ -14,7 +14,7 @@ its genesis nor, after pruning, its blocks. So a rule must trust the spare key, 
 
 ## Options
 
-None of the rejected options was built.
+Only the two that say so were built.
 
 | Rule | Result |
 |---|---|
@@ -24,9 +24,17 @@ None of the rejected options was built.
 | A successor waits for its first batch | The thieves' priority excludes that batch. |
 | Both accounts share the role while both send | Thieves halve the payouts and block every resume. |
 | The producer key signs each change | Sound, but the documented relaunch would leave the thieves in place. |
-| **The last handover to operators, unless `--witness` names an account** | Chosen. |
+| The last handover to operators, unless `--witness` names an account | Built first. The spare key took the role from a running exchange with one transaction ([OPS-302](bugs/OPS-302-spare-key-takes-the-role.md)). |
+| The predecessor can reclaim the role by sending | The spare key's priority excludes that transaction, and thieves can return. |
+| A seat of the predecessor consents | The spare key and one operator suffice, and a theft can involve every seat. |
+| A transaction without an anchor marks a theft | Thieves add an anchor. |
+| **A successor waits until its predecessor is closed and empty, or has been silent for the day after the handover; otherwise `--witness`** | Chosen. |
 
-The ledger's operator chose the spare key, and nobody chose the thieves. So the default trusts that key for one transaction, and `--witness` removes that trust.
+The first choice trusted the spare key, because the ledger's operator chose it. But that key is exposed for the exchange's whole life, and strikes without notice.
+Thieves keep the role only at a relaunch, which is planned, and whose export prints the remedy. So the ledger's operator now decides the one case that the chain cannot.
+
+The day counts from the handover. Silence before it would let the spare key wait for an outage and act at its end, and would let a waiting account overtake a later successor.
+Each spare address therefore has one attempt, in public.
 
 ## Design
 
@@ -34,4 +42,5 @@ The ledger's operator chose the spare key, and nobody chose the thieves. So the 
   those accounts survive pruning, and a restore rebuilds them, so no stored format changes.
 - Priority is mempool policy. The service calls `SetCustody` before each block, and old chains replay to the same hashes.
 - An unused spare account has no priority, so thieves could exclude its handover. That one transaction goes first, and the export creates the operators' accounts after it.
+- `replacesCustody` reads the predecessor's records at the handover and a day later. `--witness` cannot be recorded that way, so [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) remains.
 - A closed exchange without a successor keeps the role. `refuses_transfers` is set before the closing payouts, which need priority, and nothing on the ledger marks `closed`.

@@ -29,6 +29,26 @@ func (l *Ledger) SetCustody(address ledger.Address) {
 	}
 }
 
+// HasOperators distinguishes an exchange's authority from the result of a key rotation. Before rules version 5, it has no owners.
+func HasOperators(authority *ledger.Authority) bool {
+	return authority != nil && (authority.HasOwners() || len(authority.Keys) > 1)
+}
+
+// YieldsCustodyRole reports whether a successor's handover takes the role from custody at once: custody belongs to no exchange,
+// or to one that has closed and has nothing left to pay. An exchange refuses transfers from before its first closing payout, and
+// only a replay with its genesis could tell unowned coins from unpaid ones.
+func YieldsCustodyRole(custody *ledger.Account) bool {
+	if !HasOperators(custody.Authority) {
+		return true
+	}
+	for _, balance := range custody.Balances {
+		if balance > 0 {
+			return false
+		}
+	}
+	return custody.Authority.RefusesTransfers
+}
+
 func (s *state) findFirstListedAddress() ledger.Address {
 	for index := range s.accounts {
 		if s.accounts[index].isListed {

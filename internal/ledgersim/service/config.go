@@ -63,6 +63,8 @@ type Config struct {
 	WatermarkDirectory string
 	// Witness names the custody account, which need not be a priority account of the genesis. See loadCustodyAt for the default.
 	Witness ledger.Address
+	// successionDelayMs, unless 0, replaces defaultSuccessionDelayMs in tests.
+	successionDelayMs uint64
 	// FileSystem holds the databases; by default it wraps the operating system's.
 	FileSystem *diskspace.FileSystem
 	// DiskReserveBytes is diskspace.Monitor.ReserveBytes.

@@ -3,11 +3,24 @@ package service
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/ledger"
 )
+
+// defaultSuccessionDelayMs is how long custody must send nothing after a successor's handover to lose its role. An exchange that
+// runs sends a checkpoint every 30 s by default.
+const defaultSuccessionDelayMs = 24 * 60 * 60 * 1000
+
+// custodyCandidate is a priority account with an explicit authority.
+type custodyCandidate struct {
+	ledger.Account
+	// handoverHeight is the block that gave it the first one.
+	handoverHeight uint64
+}
 
 // loadCustody returns loadCustodyAt for the stored head.
 func (r *replica) loadCustody() (*ledger.Account, error) {
@@ -17,10 +30,10 @@ func (r *replica) loadCustody() (*ledger.Account, error) {
 // loadCustodyAt returns the one account that has priority after the block at height, and whose seats confirm a resume, approve a
 // handover, bound the time and own the shards. It is nil while no candidate has an explicit authority.
 //
-// Unless Config.Witness names the account, it is the priority account that was handed to operators last. The order is that of the
-// first explicit authorities, which no transaction can change, so a former custody cannot return.
-func (r *replica) loadCustodyAt(height uint64) (custody *ledger.Account, _ error) {
-	var custodyHeight uint64
+// Unless Config.Witness names the account, the priority accounts are considered in the order of their first explicit authorities,
+// which no transaction can change. Each takes the role only if replacesCustody allows it, so a former custody cannot return.
+func (r *replica) loadCustodyAt(height uint64) (*ledger.Account, error) {
+	var candidates []custodyCandidate
 	addresses := r.listCustodyCandidates()
 	for _, address := range addresses {
 		account, err := r.directory.Chain.LoadAccountAt(address, height)
@@ -36,25 +49,49 @@ func (r *replica) loadCustodyAt(height uint64) (custody *ledger.Account, _ error
 		if err != nil {
 			return nil, err
 		}
-		if custody == nil || replacesCustody(account.Authority, custody.Authority, cmp.Compare(handoverHeight, custodyHeight)) {
-			custody, custodyHeight = &account, handoverHeight
+		candidates = append(candidates, custodyCandidate{account, handoverHeight})
+	}
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	slices.SortStableFunc(candidates, func(a, b custodyCandidate) int { return cmp.Compare(a.handoverHeight, b.handoverHeight) })
+	custody := candidates[0]
+	for _, candidate := range candidates[1:] {
+		if isReplaced, err := r.replacesCustody(candidate, custody.Address); err != nil {
+			return nil, err
+		} else if isReplaced {
+			custody = candidate
 		}
 	}
-	return custody, nil
+	return &custody.Account, nil
 }
 
-// replacesCustody reports whether candidate outranks current. order is positive if it was handed over later.
-// A rotated key never replaces operators, or an earlier key.
-func replacesCustody(candidate, current *ledger.Authority, order int) bool {
-	if hasOperators(current) {
-		return hasOperators(candidate) && order > 0
+// replacesCustody reports whether candidate has taken the role from predecessor, which got its first authority no later.
+// The holder of a spare key controls the candidate, so every condition that ends an exchange's role is on the predecessor's account.
+func (r *replica) replacesCustody(candidate custodyCandidate, predecessor ledger.Address) (bool, error) {
+	chain := r.directory.Chain
+	handedOver, err := chain.LoadAccountAt(candidate.Address, candidate.handoverHeight)
+	if err != nil || !ledgersim.HasOperators(handedOver.Authority) {
+		return false, err
 	}
-	return hasOperators(candidate) || order < 0
-}
-
-// hasOperators distinguishes an exchange's authority from the result of a key rotation. Before rules version 5, it has no owners.
-func hasOperators(authority *ledger.Authority) bool {
-	return authority.HasOwners() || len(authority.Keys) > 1
+	atHandover, err := chain.LoadAccountAt(predecessor, candidate.handoverHeight)
+	if err != nil {
+		return false, err
+	}
+	if ledgersim.YieldsCustodyRole(&atHandover) {
+		return true, nil
+	}
+	endHeight := candidate.handoverHeight + r.genesis.Profile.CountBlocks(cmp.Or(r.config.successionDelayMs, defaultSuccessionDelayMs))
+	if candidate.Height < endHeight {
+		return false, nil
+	}
+	atEnd, err := chain.LoadAccountAt(predecessor, endHeight)
+	if err != nil {
+		return false, err
+	}
+	// A closed exchange still sends checkpoints, and can hold coins that nobody owns.
+	hasClosed := atHandover.Authority.RefusesTransfers && maps.Equal(atEnd.Balances, atHandover.Balances)
+	return hasClosed || atEnd.Sequences == atHandover.Sequences, nil
 }
 
 func (r *replica) listCustodyCandidates() []ledger.Address {

@@ -49,12 +49,97 @@ func (l *signedLedger) expectWitnessKeys(expected ...*ledger.PrivateKey) {
 	require.Equal(l.t, expectedKeys, l.fetchStatus().MissingKeys)
 }
 
+const (
+	successionDelayBlocks = 10
+	successionDelayMs     = successionDelayBlocks * ledger.DefaultIntervalMs
+)
+
+// shortenSuccessionDelay restarts the replica with a delay of successionDelayBlocks.
+func (l *signedLedger) shortenSuccessionDelay() {
+	_ = l.stop() // Run reports the Close.
+	l.config.SetSuccessionDelay(successionDelayMs)
+	l.startProducer()
+	time.Sleep(resumeDuration + time.Millisecond)
+}
+
+func (l *signedLedger) fetchCustody() ledger.Address {
+	return fetchJSON[ledgerapi.Details](l, "/v1/details").Custody
+}
+
+func TestSpareKeyCannotTakeTheCustodyRoleFromARunningExchange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		l.shortenSuccessionDelay()
+		running, spare := l.keys[0].Address(), l.spareKey.Address()
+		l.executeTransactions(l.signAsAccount(spare, []ledger.Operation{{Authority: ledgertest.NewAuthority(1, l.spareKey, ledgertest.NewKey(10))}}, l.spareKey))
+		require.Equal(t, 1, l.fetchAccount(spare).AuthorityVersion)
+		for range successionDelayBlocks - 1 { // The longest outage after which the exchange keeps the role.
+			require.Equal(t, running, l.fetchCustody())
+			l.executeTransactions(l.signAsAccount(spare, ledgertest.NewData("imitated"), l.spareKey))
+		}
+		l.executeTransactions(l.signAsAccount(running, ledgertest.NewData("checkpoint"), l.keys...))
+		for range 3 * successionDelayBlocks { // The spare key has had its one attempt.
+			require.Equal(t, running, l.fetchCustody())
+			time.Sleep(l.config.BlockInterval)
+		}
+		l.expectWitnessKeys(l.keys...)
+	})
+}
+
+func TestSpareKeyCannotTakeTheCustodyRoleWithAnAuthorityFromBeforeTheLaunch(t *testing.T) {
+	genesis, keys := ledgertest.NewGenesis(2)
+	genesis.Accounts[1].IsPriority = true
+	f := &servicetest.Fixture{Server: ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), T: t, Keys: keys}
+	setAuthority := func(key *ledger.PrivateKey, version uint64, authority *ledger.Authority) {
+		f.SubmitTransactions(f.Client, ledger.SignTransaction(ledgertest.ChainID, ledger.Transaction{
+			Sender: key.Address(), Sequence: version, AuthorityVersion: version, Operations: []ledger.Operation{{Authority: authority}},
+		}, key))
+		f.ProduceBlocks(1)
+	}
+	setAuthority(keys[1], 0, ledgertest.NewAuthority(1, keys[1]))
+	setAuthority(keys[0], 0, ledgertest.NewAuthority(2, ledgertest.NewKey(10), ledgertest.NewKey(11)))
+	setAuthority(keys[1], 1, ledgertest.NewAuthority(1, keys[1], ledgertest.NewKey(12)))
+	require.Equal(t, keys[0].Address(), require.Value(f.Client.GetDetails(t.Context())).Custody)
+}
+
+func TestExchangeThatRefusesTransfersKeepsTheCustodyRoleWhileItPays(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		operations []ledger.Operation
+		isKept     bool
+	}{
+		"payouts":     {ledgertest.NewTransfers(1, servicetest.Recipient, 1), true},
+		"checkpoints": {ledgertest.NewData("checkpoint"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := startSignedLedger(t)
+				l.shortenSuccessionDelay()
+				closing, authority := l.keys[0].Address(), ledgertest.NewAuthority(2, l.keys...)
+				for index := range authority.Keys {
+					authority.Keys[index].Owner = authority.Keys[index].Key.Address()
+				}
+				authority.RefusesTransfers = true
+				l.executeTransactions(l.signAsAccount(closing, []ledger.Operation{{Authority: authority}}, l.keys...))
+				handover := []ledger.Operation{{Authority: ledgertest.NewAuthority(2, ledgertest.NewKey(10), ledgertest.NewKey(11))}}
+				l.executeTransactions(l.signAsAccount(l.spareKey.Address(), handover, l.spareKey))
+				for range successionDelayBlocks {
+					require.Equal(t, closing, l.fetchCustody())
+					l.executeTransactions(l.signAsAccount(closing, testCase.operations, l.keys...))
+				}
+				require.Equal(t, testCase.isKept, l.fetchCustody() == closing)
+			})
+		})
+	}
+}
+
 func TestRotatedSpareKeyDoesNotBecomeCustody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSignedLedger(t)
+		l.shortenSuccessionDelay()
 		spare := l.spareKey.Address()
 		l.executeTransactions(l.signAsAccount(spare, []ledger.Operation{{Authority: ledgertest.NewAuthority(1, l.spareKey)}}, l.spareKey))
 		require.Equal(t, 1, l.fetchAccount(spare).AuthorityVersion)
+		time.Sleep(successionDelayBlocks * l.config.BlockInterval)
 		l.expectWitnessKeys(l.keys...)
 	})
 }
@@ -62,9 +147,11 @@ func TestRotatedSpareKeyDoesNotBecomeCustody(t *testing.T) {
 func TestFormerCustodyCannotReturnUnlessItIsTheWitness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSignedLedger(t)
+		l.shortenSuccessionDelay()
 		former, successor := l.keys[0].Address(), l.spareKey.Address()
 		signers := []*ledger.PrivateKey{ledgertest.NewKey(10), ledgertest.NewKey(11)}
 		l.executeTransactions(l.signAsAccount(successor, []ledger.Operation{{Authority: ledgertest.NewAuthority(2, signers...)}}, l.spareKey))
+		time.Sleep(successionDelayBlocks * l.config.BlockInterval)
 		l.executeTransactions(l.signAsAccount(former, []ledger.Operation{{Authority: ledgertest.NewAuthority(3, l.keys...)}}, l.keys...))
 		require.Equal(t, 1, l.fetchAccount(former).AuthorityVersion)
 
@@ -84,13 +171,15 @@ func TestFormerCustodyCannotReturnUnlessItIsTheWitness(t *testing.T) {
 func TestOnlyTheAccountThatWasHandedOverLastOwnsShards(t *testing.T) {
 	genesis, keys := ledgertest.NewGenesis(4)
 	genesis.Accounts[1].IsPriority, genesis.Accounts[3].IsPriority = true, true
-	server := ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()})
-	f := &servicetest.Fixture{Server: server, T: t, Keys: keys}
+	directory, config := t.TempDir(), service.Config{IsManual: true}
+	config.SetSuccessionDelay(successionDelayMs)
+	require.NoError(t, service.Init(directory, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}))
+	f := &servicetest.Fixture{Server: ledgertest.Open(t, directory, config), T: t, Keys: keys}
 	var authority *ledger.Authority
 	for _, index := range []int{3, 0, 1} {
 		authority = ledgertest.NewAuthority(2, ledgertest.NewKey(10+index), ledgertest.NewKey(20+index))
 		f.SubmitTransactions(f.Client, ledgertest.SignOperations(keys[index], 0, 0, []ledger.Operation{{Authority: authority}}))
-		f.ProduceBlocks(1)
+		f.ProduceBlocks(1 + successionDelayBlocks)
 		require.Equal(t, keys[index].Address(), require.Value(f.Client.GetDetails(t.Context())).Custody)
 	}
 	f.SubmitLargeTransaction(0)

@@ -76,3 +76,5 @@ func (p *Producer) GetLedger() (current *ledgersim.Ledger) {
 	_ = p.replica.state.useLedger(func() error { current = p.replica.state.ledger; return nil }) // A failure returns nil.
 	return current
 }
+
+func (c *Config) SetSuccessionDelay(delayMs uint64) { c.successionDelayMs = delayMs }

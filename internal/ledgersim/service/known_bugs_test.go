@@ -40,17 +40,6 @@ func TestExpectedFailureHolderOfBothProducerKeysNeedsApprovalsForAHandover(t *te
 	})
 }
 
-func TestExpectedFailureSpareKeyCannotTakeTheCustodyRole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := startSignedLedger(t)
-		spare, authority := l.spareKey.Address(), ledgertest.NewAuthority(1, l.spareKey, ledgertest.NewKey(10))
-		require.Equal(t, l.keys[0].Address(), fetchJSON[ledgerapi.Details](l, "/v1/details").Custody)
-		l.executeTransactions(l.signAsAccount(spare, []ledger.Operation{{Authority: authority}}, l.spareKey))
-		time.Sleep(5 * l.config.BlockInterval)
-		require.ExpectedFailure(t, "OPS-302", fetchJSON[ledgerapi.Details](l, "/v1/details").Custody == spare)
-	})
-}
-
 func TestExpectedFailureSuccessorOnAnUnlistedAddressGetsTheCustodyRole(t *testing.T) {
 	genesis, keys := ledgertest.NewGenesis(2)
 	f := &servicetest.Fixture{Server: ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), T: t, Keys: keys}

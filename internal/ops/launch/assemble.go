@@ -77,7 +77,8 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 	if err := o.applyInputs(genesis, &details.Info); err != nil {
 		return nil, err
 	}
-	if err := o.checkNoOpenPredecessor(ctx, &details, genesis.Custody.Address, frozenCustody); err != nil {
+	hasPriority, err := o.checkNoOpenPredecessor(ctx, &details, genesis.Custody.Address, frozenCustody)
+	if err != nil {
 		return nil, err
 	}
 	if err := checkOwnerKeys(ctx, o.Ledger, o.Entries, details.Head.Height); err != nil {
@@ -97,7 +98,9 @@ func (o *Options) completeGenesis(ctx context.Context, genesis *protocol.Genesis
 		if err := o.checkGivenKeys(ctx, genesis, &custody); err != nil {
 			return nil, err
 		}
-		return summarizeGenesis(genesis).addLedgerDetails(&details), nil
+		summary := summarizeGenesis(genesis)
+		summary.HasCustodyPriority = hasPriority
+		return summary, nil
 	}
 	genesis.Start, err = o.handOverCustody(ctx, genesis, &custody, takesPriority(&details, custody.Address))
 	if err != nil {

@@ -46,7 +46,7 @@ func newSpareFixtureWithCustody(t *testing.T, sentCount int, balance uint64, ref
 func TestAssembleDoesNotTakeThePriorityOfARunningExchange(t *testing.T) {
 	f := newSpareFixture(t, 2)
 	_, err := f.assemble()
-	require.ErrorContains(t, err, "would take the ledger's priority")
+	require.ErrorContains(t, err, "cannot take the ledger's priority")
 	require.Equal(t, bob, require.Value(f.Client.GetDetails(t.Context())).Custody)
 }
 
@@ -71,12 +71,12 @@ func TestExportTakesPriorityOnlyFromTheExportedExchange(t *testing.T) {
 		})
 		return err
 	}
-	require.ErrorContains(t, completeExport(alice), "would take the ledger's priority")
+	require.ErrorContains(t, completeExport(alice), "cannot take the ledger's priority")
 	require.NoError(t, completeExport(bob))
 }
 
 func TestSuccessorTakesPriorityBeforeItNeedsTransferSlots(t *testing.T) {
-	f := newSpareFixture(t, 1)
+	f := newSpareFixtureWithCustody(t, 2, 6, true)
 	fundingKey := f.options.FundingKey
 	f.options.FundingKey = nil
 	_, err := f.assemble()
@@ -88,4 +88,12 @@ func TestSuccessorTakesPriorityBeforeItNeedsTransferSlots(t *testing.T) {
 	f.options.ReportProgress = func(step string) { steps = append(steps, strings.Fields(step)[0]) }
 	require.Equal(t, true, require.Value(f.assemble()).HasCustodyPriority)
 	require.Equal(t, []string{"building", "handing", "creating", "building"}, slices.Compact(steps))
+}
+
+func TestSummaryShowsThatAPredecessorThatHasNotClosedKeepsThePriority(t *testing.T) {
+	for f, expected := range map[*launchFixture]bool{newSpareFixture(t, 1): false, newSpareFixtureWithCustody(t, 2, 6, true): true} {
+		for _, f.options.IsDryRun = range []bool{true, false} {
+			require.Equal(t, expected, require.Value(f.assemble()).HasCustodyPriority)
+		}
+	}
 }

@@ -102,8 +102,7 @@ func checkEntries(genesis *protocol.Genesis, entries []*Entry) error {
 }
 
 func (s *Summary) addLedgerDetails(details *ledgerapi.Details) *Summary {
-	isDryRun := s.Hash.IsZero()
-	s.HasCustodyPriority = slices.Contains(details.ListPrioritized(), s.Custody) || (isDryRun && details.IsCustodyCandidate(s.Custody))
+	s.HasCustodyPriority = slices.Contains(details.ListPrioritized(), s.Custody)
 	return s
 }
 
