@@ -9,6 +9,6 @@ It also decoded with the newest rules, although before version 6 an operation wi
 
 **Fix:** `describeRequest` decodes with the rules in force, and counts an operation for another exchange only as a fee.
 
-**Open, by reading:** The allowance for cancels is the number of the account's open orders, not of those that the cancels name. So an account with N orders can have N unpaid cancels relayed for each order that it closes or places. That belongs to EVM-3.
+**Later:** The allowance for cancels was the number of the account's open orders, not of those that the cancels name. [EVM-3](EVM-3-unpaid-gas.md) has that fix.
 
 **Test:** `TestCancelThatTheExchangeRejectsForItsConditionsMustBePaid`.

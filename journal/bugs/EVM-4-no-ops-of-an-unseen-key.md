@@ -10,7 +10,10 @@
 
 **Cost:** At most one scan of the accounts' controls in each block in which an unseen key sends a no-op.
 
-**What remains:** Once an account's free no-ops are used, its cancels wait. Unlimited ones ahead of a cancel would let a stranger spend the gateway's gas.
-The real fix is a transaction that skips sequence numbers, which changes the ledger's format, both mempools and both clients. It was not attempted.
+**Second fix:** Ahead of a pending cancel, an account without no-ops uses a reserve of 4,096 that the gateway's accounts share, and that gains 64 a minute. A repeated no-op is debited once.
+That costs an operator at most 64 no-ops a minute, after the first 4,096.
 
-**Test:** `TestGrantsNameTheAccountOfAKeysNoOps`. It replaces a test that expected the refusal until a block had shown the key.
+**What remains:** A stranger can use the reserve. A gateway cannot tell its no-ops from a trader's: both precede the cancel of an open order, and the stranger then posts another transaction with the cancel's number.
+So any bound on the unpaid gas can be exhausted. The real fix is a transaction that skips sequence numbers, which changes the ledger's format, both mempools and both clients. It was not attempted.
+
+**Test:** `TestSharedNoOpsPrecedeOnlyACancel` and `TestGrantsNameTheAccountOfAKeysNoOps`. It replaces a test that expected the refusal until a block had shown the key.

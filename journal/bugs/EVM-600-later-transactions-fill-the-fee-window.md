@@ -1,6 +1,6 @@
 # EVM-600: later transactions fill the fee window, and the lane's next one is refused
 
-**Found by:** A model that tested the fixes of the gateways' admission. 699c950e has it too. A second model traced the cause. It is open.
+**Found by:** A model that tested the fixes of the gateways' admission. 699c950e has it too. A second model traced the cause.
 
 **How it showed:** On an EVM chain with four gateways and no fault, a Go `Trader` with a funded account's own key placed 3,000 orders in 10 s. Its lane stopped near sequence number 260, and then advanced by a few in a second.
 A `CancelAll` had not returned after 90 s.
@@ -11,9 +11,15 @@ The window then filled again around new gaps. A cancel has a later number in the
 
 The first guess was EVM-4's lack of free no-ops. The trace had no no-op.
 
-**Possible fixes:** Neither was attempted.
+A second trace showed a second cause. Each refusal moved one transaction to the next gateway, so the lane was scattered over four relays. A relay posts only what follows its own pending transactions, so the lane advanced by one in each block.
 
-- The gateway evicts a lane's highest pending transaction for a lower one. The relay must drop it too, or the window no longer bounds the unpaid gas.
-- Both clients retry a lane's refused transactions in order, and sign no more orders meanwhile.
+**Fix:** The gateway holds a transaction that the window refuses, as it does for a full mempool, and checks it again after each block. That keeps the lane in order at one gateway, and withholds credit, so a cancel overtakes the unsigned orders.
+Neither client changes. A transaction that can execute also ignores the fees of its lane's later ones.
 
-**Test:** `TestExpectedFailureNextTransactionPassesAWindowFullOfLaterOnes` shows the refusal.
+With the same 3,000 orders, 2,400 were placed, the `CancelAll` overtook the other 600 and returned within 4 s, and no order rested.
+
+**Cost:** An account can have two windows pending, one of them behind a gap.
+
+**Failed attempt:** The first version took the lane's next number from the gateway's table of accounts. Its unit tests passed and the script stalled as before: that table is empty on an EVM chain. The guard now follows the blocks.
+
+**Test:** `TestLaterTransactionsKeepNoEarlierOneOutOfTheWindow` and `TestPostponedTransactionsReachTheLedgerOnceTheirCheckPasses`.

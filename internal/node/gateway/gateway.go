@@ -107,7 +107,10 @@ func (g *Gateway) checkTransaction(submitted *forwarder.Transaction) (refusal le
 	}
 	g.ReadChain(func(chain *replay.Chain) {
 		if refusal = (ledger.SubmitResult{Code: ledger.SubmitMempoolFull, Message: "the node has not loaded its state"}); chain != nil {
-			refusal = g.relayFees.Admit(chain.State(), transaction)
+			// A client would retry each transaction on its own, and so out of order. The Forwarder keeps the order, and withholds credit meanwhile.
+			if refusal = g.relayFees.Admit(chain.State(), transaction); refusal.Code == ledger.SubmitMempoolFull {
+				submitted.IsPostponed = true
+			}
 		}
 	})
 	refusal.ID = submitted.ID

@@ -137,7 +137,7 @@ func (f *Forwarder) addRequest(request Request) ([]Receipt, error) {
 		if !isForged && f.options.CheckTransaction != nil && !f.IsHeld(transaction) {
 			refusal = f.options.CheckTransaction(transaction)
 		}
-		if refusal.Code != "" {
+		if refusal.Code != "" && (!transaction.IsPostponed || !request.WaitsForMempool) {
 			receipts[index].entry = &entry{Transaction: transaction, isForged: isForged}
 			receipts[index].entry.publishedState.Store(&State{Stage: api.StageRefused, Result: refusal})
 		}
@@ -202,7 +202,8 @@ func (f *Forwarder) WasAbsentOnLedger(id ledger.Hash) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if held := f.pool.entriesByID[id]; held != nil && held.Result.Code != "" && held.Result.Code != ledger.SubmitSequenceConsumed {
-		return true
+		earlier, isPending := f.pool.pendingSlots[held.getLaneKey()]
+		return !held.wasPostponed || held.wasAdmitted || (isPending && earlier.sequence <= held.getSlot().sequence)
 	}
 	return f.pool.absentIDs[0][id] || f.pool.absentIDs[1][id]
 }

@@ -75,15 +75,37 @@ func (f *Forwarder) sendBatches(ctx context.Context) {
 }
 
 func (f *Forwarder) submitBatch(ctx context.Context, taken *batch) ([]ledger.SubmitResult, error) {
-	transactions := make([]*ledger.SignedTransaction, len(taken.entries))
-	for index, submitted := range taken.entries {
-		transactions[index] = submitted.Signed
+	transactions := make([]*ledger.SignedTransaction, 0, len(taken.entries))
+	var refusals []ledger.SubmitResult
+	for _, submitted := range taken.entries {
+		if submitted.IsPostponed {
+			if refusal := f.options.CheckTransaction(submitted.Transaction); refusal.Code != "" {
+				refusals = append(refusals, refusal)
+				continue
+			}
+			submitted.IsPostponed = false
+		}
+		transactions = append(transactions, submitted.Signed)
+	}
+	if len(transactions) == 0 {
+		return refusals, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	results, err := f.options.Ledger.SubmitTransactions(ctx, transactions...)
+	answers, err := f.options.Ledger.SubmitTransactions(ctx, transactions...)
 	if err != nil {
 		return nil, err
+	}
+	if len(refusals) == 0 {
+		return answers, nil
+	}
+	results := make([]ledger.SubmitResult, len(taken.entries))
+	for index, submitted := range taken.entries {
+		if submitted.IsPostponed {
+			results[index], refusals = refusals[0], refusals[1:]
+		} else {
+			results[index], answers = answers[0], answers[1:]
+		}
 	}
 	return results, nil
 }

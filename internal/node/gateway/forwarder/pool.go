@@ -30,6 +30,8 @@ type entry struct {
 	handleChange func(State)
 	// isForged is set if verifySignatures has refused the transaction. The pool never holds such an entry.
 	isForged bool
+	// wasPostponed is Transaction.IsPostponed at the admission. Until wasAdmitted, Result may then be the node's and not the ledger's.
+	wasPostponed bool
 	// isHeld is set while the entry is in pool.entries.
 	isHeld bool
 	// isBusy is set while the entry is in the queue, in a batch, or in a status query.
@@ -57,6 +59,9 @@ type entry struct {
 	refusedBlocks int
 }
 
+// pendingSlot is the lowest sequence number of a lane that the ledger has reported as pending while the head was at height.
+type pendingSlot struct{ sequence, height uint64 }
+
 // pool is the state of a Forwarder. It is not safe for concurrent use.
 type pool struct {
 	limits
@@ -75,6 +80,8 @@ type pool struct {
 	refusals [2]map[ledger.Hash]State
 	// absentIDs holds the ids that a status query has found in no block, in this expiryInterval and in the one before.
 	absentIDs [2]map[ledger.Hash]bool
+	// pendingSlots shows for each lane of an EVM chain a sequence number that was recently unused, and so were the later ones.
+	pendingSlots map[laneKey]pendingSlot
 	// admittedSlots counts the held entries that have wasAdmitted set.
 	admittedSlots map[slot]int
 	// freeSequences caches findFreeSequence during one block, by the first slot of each lane.
@@ -116,6 +123,7 @@ func newPool(options Options) *pool {
 		entries: make(map[ledger.Hash]*entry), entriesByID: make(map[ledger.Hash]*entry),
 		refusals:      [2]map[ledger.Hash]State{{}, {}},
 		absentIDs:     [2]map[ledger.Hash]bool{{}, {}},
+		pendingSlots:  make(map[laneKey]pendingSlot),
 		admittedSlots: make(map[slot]int), laneHeads: make(map[laneKey]*entry), clientBytes: make(map[string]int),
 		queue: queue{lanes: make(map[laneKey]*lane), prefersUrgent: true}, overdueQueue: queue{lanes: make(map[laneKey]*lane)},
 		unconfirmed: confirmationQueue{entriesByClient: make(map[string][]*entry)},
@@ -129,7 +137,7 @@ func (p *pool) addEntry(transaction *Transaction, request *Request, now time.Tim
 	}
 	added := &entry{
 		Transaction: transaction, State: State{Stage: api.StageQueued}, clientKey: request.ClientKey, handleChange: request.HandleChange,
-		admittedTime: now, isHeld: true,
+		admittedTime: now, isHeld: true, wasPostponed: transaction.IsPostponed,
 	}
 	p.entries[added.digest] = added
 	if p.entriesByID[added.ID] == nil {

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"maps"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -56,6 +57,9 @@ func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
 		if other := p.entriesByID[submitted.ID]; submitted.isAuthentic || other == nil || other.Stage == api.StageQueued {
 			p.entriesByID[submitted.ID] = submitted
 		}
+		if submitted.Signed.ChainID.IsEVM() { // Only its gateways postpone transactions.
+			p.recordPendingSlot(submitted)
+		}
 		submitted.refusedBlocks = 0
 		submitted.retryWaitedBlocks = submitted.waitedBlocks + min(max(submitted.waitedBlocks, p.omissionBlocks), p.retryBlocksMax)
 		p.setState(submitted, State{Stage: api.StageMempool, Result: result})
@@ -65,6 +69,13 @@ func (p *pool) recordResult(submitted *entry, result ledger.SubmitResult) {
 		p.unconfirmed.pushEntry(submitted)
 	default:
 		p.recordRefusal(submitted, result)
+	}
+}
+
+func (p *pool) recordPendingSlot(pending *entry) {
+	key, sequence := pending.getLaneKey(), pending.getSlot().sequence
+	if earlier, found := p.pendingSlots[key]; !found || earlier.height != p.headHeight || sequence < earlier.sequence {
+		p.pendingSlots[key] = pendingSlot{sequence, p.headHeight}
 	}
 }
 
@@ -108,6 +119,7 @@ func (p *pool) handleBlock(firstHeight, height uint64, now time.Time) {
 	if height%p.refusalRetentionBlocks == 0 {
 		p.refusals = [2]map[ledger.Hash]State{{}, p.refusals[0]}
 	}
+	maps.DeleteFunc(p.pendingSlots, func(_ laneKey, pending pendingSlot) bool { return pending.height+uint64(p.gapBlocksMax) < height })
 	clear(p.laneHeads)
 	clear(p.freeSequences)
 	headWeight := 0

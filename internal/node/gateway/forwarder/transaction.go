@@ -17,7 +17,7 @@ const (
 // quoteWorkBytes is the difference in size between a replacement and a typical quote.
 const quoteWorkBytes = 17
 
-// Transaction is a decoded submission. It is immutable once it is submitted.
+// Transaction is a decoded submission. Only IsPostponed changes once it is submitted.
 type Transaction struct {
 	ID     ledger.Hash
 	Signed *ledger.SignedTransaction
@@ -27,6 +27,9 @@ type Transaction struct {
 	EncodedBytes int
 	// WorkBytes is EncodedBytes with each quote of a ladder counted as a replacement, which costs a signer as much.
 	WorkBytes int
+	// IsPostponed is set by Options.CheckTransaction with a refusal that a later block will end. The Forwarder treats that like a
+	// full mempool, and repeats the check before each submission until it passes.
+	IsPostponed bool
 	// digest covers the signatures too.
 	digest ledger.Hash
 	// hasValidSignatures is set by verifyBatch.

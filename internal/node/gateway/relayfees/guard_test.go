@@ -15,7 +15,7 @@ const operationFee = 10
 
 var owner, tradeKey = ledger.Address{0xaa}, ledger.Address{0xbb}
 
-// fixture has an account whose funds cover payableCount operations, and a Guard without a free allowance.
+// fixture has an account whose funds cover payableCount operations, and a Guard without the allowances that accounts share.
 type fixture struct {
 	*replaytest.Producer
 	*Guard
@@ -33,7 +33,7 @@ func newFixtureWithRules(payableCount, rulesVersion uint64) *fixture {
 	genesis.Allocations = []protocol.Allocation{{Owner: owner, Balances: []uint64{replaytest.KAL: payableCount * operationFee, replaytest.ASH: 0}}}
 	replaytest.ConvertToEVM(genesis)
 	f := &fixture{Producer: replaytest.NewProducer(genesis), Guard: NewGuard(genesis.Custody.Address), chain: require.Value(replay.New(genesis))}
-	f.freeCount = 0
+	f.freeCount, f.sharedNoOpCount, f.sharedSwitchCount = 0, 0, 0
 	f.applyBlock(f.NewOperations(owner, protocol.GrantTradeKey{Key: tradeKey, ExpiryHeight: 1000}))
 	return f
 }

@@ -19,6 +19,7 @@ type request struct {
 	// cancelCount is that of the operations that cancel an open or a pending order, whose funds can then pay for them.
 	// missingCount is that of the other cancels, and switchCount that of the dead-man switches that protect such an order.
 	cancelCount, missingCount, switchCount uint64
+	cancels                                []cancel
 	// hasNoPayer is set if the state machine can charge nobody for one of the operations.
 	hasNoPayer bool
 }
@@ -36,7 +37,9 @@ func (g *Guard) describeRequest(state *exchange.State, transaction *ledger.Trans
 			relayed.Operation = nil // The exchange rejects it, so it closes and places no order.
 		}
 		hasPendingOrders := g.pendingOrderCounts[relayed.Payer] > 0
-		addCancel := func(isOpen bool) {
+		addCancel := func(market protocol.MarketID, id uint64, isOpen bool) {
+			target := cancelTarget{payerLane{newSlot(transaction).laneKey, relayed.Payer}, market, id}
+			result.cancels = append(result.cancels, cancel{target, isOpen})
 			if isOpen || hasPendingOrders {
 				result.cancelCount += relayed.FeeCount
 			} else {
@@ -50,14 +53,14 @@ func (g *Guard) describeRequest(state *exchange.State, transaction *ledger.Trans
 			result.orderCounts[relayed.Payer]++
 		case protocol.CancelOrder:
 			_, isOpen := state.GetOrder(relayed.Payer, operation.ID)
-			addCancel(isOpen)
+			addCancel(protocol.AllMarkets, operation.ID, isOpen)
 		case protocol.CancelAll:
-			addCancel(hasOrders(state, relayed.Payer, operation.Market))
+			addCancel(operation.Market, 0, hasOrders(state, relayed.Payer, operation.Market))
 		case protocol.ReplaceLadder:
 			if operation.CountQuotes() > 0 {
 				result.orderCounts[relayed.Payer] += relayed.FeeCount
 			} else if operation.Market != protocol.AllMarkets {
-				addCancel(hasOrders(state, relayed.Payer, operation.Market))
+				addCancel(operation.Market, 0, hasOrders(state, relayed.Payer, operation.Market))
 			}
 		case protocol.ScheduleCancelAll:
 			if operation != (protocol.ScheduleCancelAll{}) && (hasPendingOrders || hasOrders(state, relayed.Payer, protocol.AllMarkets)) {
