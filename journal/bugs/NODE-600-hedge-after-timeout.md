@@ -8,10 +8,16 @@
 
 **Fix:** The copy waits at most 3 s. No call failed in the same case.
 
-That reached only the second endpoint. Another model silenced the first two, and again no later call ended: 2,145 of 3,846 failed, against none with 699c950e. So a submission without an answer now resets the wait to 1.5 s.
+That reached only the second endpoint. Another model silenced the first two, and again no later call ended. Now only the second copy waits longer, and the third and the fourth follow after 3 and 4.5 s, as with 699c950e.
 
-**Cost:** A ledger that takes over 3 s gets each batch twice. After a timeout, it gets up to four copies until its next answer, as with 699c950e.
+| With two silent endpoints, of 3,846 calls | Failed | Slowest cancel, s |
+|---|---|---|
+| 699c950e | 0 | 5.9 |
+| Every copy waits up to 3 s | 2,145 | Never ended |
+| A timeout resets the wait to 1.5 s | 159; 172 | 9.8; 10.1 |
+| Copies after 3, 3.75 and 4.5 s | 4; 3 | 7.0; 6.8 |
+| Copies after 3, 3 and 4.5 s (chosen) | 0; 0 | 6.0; 5.9 |
 
-**What remains:** With two silent endpoints, the first submissions still time out. In the same case, 159 calls failed. No cancel did, but the slowest took 9.8 s instead of 5.8 s.
+**Cost:** A ledger that takes over 3 s gets each batch three times, as with 699c950e.
 
-**Tests:** `TestSubmissionLeavesASlowEndpointThatHasGoneSilent` and `TestSubmissionAfterATimeoutPassesTwoSilentEndpoints`.
+**Tests:** `TestSubmissionLeavesASlowEndpointThatHasGoneSilent` and `TestSubmissionAfterASlowAnswerPassesThreeSilentEndpoints`. The second replaces a test that expected the first submission's timeout.

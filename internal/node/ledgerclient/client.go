@@ -101,7 +101,12 @@ func (c *Client) watchSwitch() <-chan struct{} {
 
 // callInTurn returns the first success. It adds the next endpoint after each failure, and whenever
 // hedgeDelay passes without an answer. It adds an endpoint that becomes active at once.
-func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDelay time.Duration, request Request[T]) (result T, err error) {
+func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDelay time.Duration, request Request[T]) (T, error) {
+	return callWithHedgeDelays(ctx, c, firstIndex, []time.Duration{hedgeDelay}, request)
+}
+
+// callWithHedgeDelays is callInTurn, but uses each of hedgeDelays in turn, and then repeats the last.
+func callWithHedgeDelays[T any](ctx context.Context, c *Client, firstIndex int, hedgeDelays []time.Duration, request Request[T]) (result T, err error) {
 	outcomes, isCalled := make(chan outcome[T], len(c.endpoints)), make([]bool, len(c.endpoints))
 	var failures []error
 	for index := firstIndex; len(failures) < len(c.endpoints); {
@@ -116,7 +121,8 @@ func callInTurn[T any](ctx context.Context, c *Client, firstIndex int, hedgeDela
 				return finished.result, nil
 			}
 			failures = append(failures, finished.err)
-		case <-time.After(hedgeDelay):
+		case <-time.After(hedgeDelays[0]):
+			hedgeDelays = hedgeDelays[min(1, len(hedgeDelays)-1):]
 		case <-switched:
 			index = int(c.activeIndex.Load())
 			continue

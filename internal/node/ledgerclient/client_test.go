@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -97,21 +98,21 @@ func TestSubmissionLeavesASlowEndpointThatHasGoneSilent(t *testing.T) {
 	})
 }
 
-func TestSubmissionAfterATimeoutPassesTwoSilentEndpoints(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := &Client{endpoints: []ledgerapi.Client{slowEndpoint{delay: 2 * time.Second, callCount: new(atomic.Int64)}}}
-		require.Value(client.SubmitTransactions(t.Context()))
-		client.endpoints = []ledgerapi.Client{mockEndpoint{isSilent: true}, mockEndpoint{isSilent: true}, mockEndpoint{}}
-		measureSubmission := func() time.Duration {
+// The third and the fourth endpoint are called as soon as after a quick answer.
+func TestSubmissionAfterASlowAnswerPassesThreeSilentEndpoints(t *testing.T) {
+	for silentCount, expected := range map[int]time.Duration{1: submissionHedgeDelayMax, 2: 2 * submissionHedgeDelay, 3: 3 * submissionHedgeDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{endpoints: []ledgerapi.Client{slowEndpoint{delay: 2 * time.Second, callCount: new(atomic.Int64)}}}
+			require.Value(client.SubmitTransactions(t.Context()))
+			client.endpoints = append(slices.Repeat([]ledgerapi.Client{mockEndpoint{isSilent: true}}, silentCount), mockEndpoint{})
 			ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 			defer cancel()
 			startTime := time.Now()
-			_, _ = client.SubmitTransactions(ctx, nil) // The duration shows whether an endpoint has answered.
-			return time.Since(startTime)
-		}
-		require.Equal(t, callTimeout, measureSubmission())
-		require.Equal(t, 2*submissionHedgeDelay, measureSubmission())
-	})
+			_, err := client.SubmitTransactions(ctx, nil)
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(startTime))
+		})
+	}
 }
 
 func TestAccountQueryOfAClientIsNotHedged(t *testing.T) {

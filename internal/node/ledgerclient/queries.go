@@ -79,11 +79,9 @@ func (c *Client) SubmitTransactions(ctx context.Context, signed ...*ledger.Signe
 		return results, err
 	}
 	hedgeDelay := min(submissionHedgeDelay+2*time.Duration(c.submissionDuration.Load()), submissionHedgeDelayMax)
-	results, err := callInTurn(ctx, c, int(c.activeIndex.Load()), hedgeDelay, submit)
-	if err != nil { // Otherwise no submission would reach a third endpoint within callTimeout while the first two are silent.
-		c.submissionDuration.Store(0)
-	}
-	return results, err
+	// Only the second endpoint waits longer, so that the third and the fourth are still called within callTimeout.
+	hedgeDelays := []time.Duration{hedgeDelay, submissionHedgeDelayMax - hedgeDelay, submissionHedgeDelay}
+	return callWithHedgeDelays(ctx, c, int(c.activeIndex.Load()), hedgeDelays, submit)
 }
 
 // RequestFunds is ledgerapi.Client.RequestFunds on the first endpoint that answers.
