@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -41,4 +42,25 @@ func TestExpectedFailureTransactionThatLostItsSequenceNumberLongAgoIsSettled(t *
 		_, isUnconfirmed := errors.AsType[*UnconfirmedError](getError())
 		require.ExpectedFailure(t, "CLIENT-60", isUnconfirmed)
 	})
+}
+
+// A gateway without processor time answers new requests late. A first call waits for several in a row. The clock is simulated.
+func TestExpectedFailureFirstOrderAtBusyNodesIsSentWithinTenSeconds(t *testing.T) {
+	const nodeDelay = 4 * time.Second
+	measureOrder := func(isConnected bool) (duration time.Duration) {
+		runWithDelayingNodes(t, 3, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+			if isConnected {
+				require.NoError(t, f.Connect(t.Context()))
+				time.Sleep(time.Second)
+			}
+			nodes.requestDelay.Store(int64(nodeDelay))
+			nodes.handshakeDelay.Store(int64(nodeDelay))
+			startTime := time.Now()
+			require.Value(f.PlaceOrder(t.Context(), Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4", Quantity: "1"}))
+			duration = time.Since(startTime)
+		})
+		return duration
+	}
+	require.Equal(t, true, measureOrder(true) <= nodeDelay)
+	require.ExpectedFailure(t, "STREAM-4", measureOrder(false) > 10*time.Second)
 }

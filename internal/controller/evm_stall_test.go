@@ -62,3 +62,29 @@ func listStatesAfterReorg(hasPost, appliesOrphans bool, intervalMs uint64) (stat
 	}
 	return states
 }
+
+// While finality lags, each node asks its own endpoint whether the contract has accepted the batch, and one can ask a moment earlier.
+func TestExpectedFailureNodesAgreeAboutAStallWhileFinalityLags(t *testing.T) {
+	getStateAfterTwoMissedBlocks := func(acceptedSequence uint64) api.SettlementState {
+		genesis, signingKey := replaytest.NewGenesis(4, 1), ledger.NewEVMPrivateKey(ledger.Seed{1})
+		replaytest.ConvertToEVM(genesis)
+		genesis.Operators[0].SigningKey = signingKey.PublicKey()
+		node := controller.New(controller.Config{Genesis: genesis, Keys: []*ledger.PrivateKey{signingKey}}, require.Value(replay.New(genesis)))
+		node.ObserveLedgerHeight(genesis.Start.Height)
+		producer, trader := replaytest.NewProducer(genesis), replaytest.TraderAddress(0)
+		withdrawalBlock := producer.Produce(producer.NewDeposit(trader, replaytest.Coin, 5000, ""),
+			producer.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader}))
+		for index, encoded := range [][]byte{withdrawalBlock, producer.Produce(), producer.Produce()} {
+			require.Value(node.ApplyBlock(require.Value(node.Chain().Verifier().VerifyBlock(encoded))))
+			for _, elapsedMs := range []uint64{0, ledger.DefaultIntervalMs} {
+				node.AdvanceTime(uint64(index)*ledger.DefaultIntervalMs + elapsedMs)
+				for _, address := range node.TakeOutput().AccountQueries {
+					node.HandleAccount(address, &ledger.Account{AcceptedSequence: acceptedSequence})
+				}
+			}
+		}
+		return node.GetSettlement().State
+	}
+	require.Equal(t, api.SettlementStalled, getStateAfterTwoMissedBlocks(0))
+	require.ExpectedFailure(t, "RECORD-302", getStateAfterTwoMissedBlocks(1) == api.SettlementPaying)
+}

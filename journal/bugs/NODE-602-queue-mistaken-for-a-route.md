@@ -11,5 +11,8 @@
 **Failed attempt:** Never raising it at the minimum gave 1.9 s. But two rises of the route by 400 ms then failed 1,298 calls, against 1 before and 4 with the fix.
 
 **What remains:** The one raise can still be wrong, and so can the baseline's expiry. In the slower run, the carried load fell by half at the end.
+On a simulated clock, with a ledger that carries 17 transactions a second and 10 cancels among them, the baseline rose from 0.22 to 3.8 s in a minute, and cancels took 5.4 s.
+Each expiry adopts round trips that include the node's own queue. A fix needs a sample with an empty queue, as BBR's probe takes one, and was not tried.
+`TestExpectedFailureOwnQueueAtTheLedgerIsNoLongerRoute` shows it.
 
 **Test:** `TestSteadyDelayRaisesTheBaselineOnceAtTheMinimumLimit`.

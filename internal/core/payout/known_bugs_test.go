@@ -22,3 +22,24 @@ func TestExpectedFailureSixDepositsWaitAtMostFiveBlocksInAPacedEviction(t *testi
 	require.Equal(t, true, countBlocksUntilRoom(5) <= 5)
 	require.ExpectedFailure(t, "RULES-30", countBlocksUntilRoom(6) > 5)
 }
+
+// The three blocks of a fork of depth 2 appear at once, so none of them executes a batch. The signers need no time at all.
+func TestExpectedFailureForkDuringAPacedEvictionCostsWithdrawalsOnlyItsDepth(t *testing.T) {
+	countWithdrawalBlocksMax := func(refundCount int) (blockCountMax uint64) {
+		h := newHarness()
+		h.profile = ledger.ProfileFast
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, refundCount, 0, refundCount, 5)})
+		for index := range 20 {
+			h.applyBlock(blockInput{isOutage: index >= 5 && index <= 5+ledger.FinalityDepth, payouts: h.newPayouts(protocol.Withdrawal, 1, 0, 1, 1)})
+			for _, payout := range h.paid {
+				if payout.Kind == protocol.Withdrawal && payout.CauseHeight > 6 { // The first replacement has the height 7.
+					blockCountMax = max(blockCountMax, h.height-payout.CauseHeight)
+				}
+			}
+			h.paid = nil
+		}
+		return blockCountMax
+	}
+	require.Equal(t, ledger.FinalityDepth+1, countWithdrawalBlocksMax(0))
+	require.ExpectedFailure(t, "LOAD-1", countWithdrawalBlocksMax(40_000) > ledger.FinalityDepth+1)
+}

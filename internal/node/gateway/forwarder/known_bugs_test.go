@@ -36,3 +36,19 @@ func TestExpectedFailureEvictedTransactionLeavesStageMempool(t *testing.T) {
 	})
 	require.ExpectedFailure(t, "CALL-35", stage == api.StageMempool)
 }
+
+// The route stays the same, while the ledger slows until it carries less than pacedBytesPerSecondMin. The clock is simulated.
+func TestExpectedFailureOwnQueueAtTheLedgerIsNoLongerRoute(t *testing.T) {
+	var baseline, cancelDelayMax time.Duration
+	runWithPacedLoad(t, func(l *pacedLoad) {
+		for _, offerCount := range []time.Duration{4, 8, 16, 24} {
+			l.useLedger(func() { l.serviceTime = offerCount * offerInterval })
+			l.offerOrders(5 * time.Second)
+		}
+		l.offerOrders(25 * time.Second)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		baseline, cancelDelayMax = l.pool.pacer.getBaseline(), l.cancelDelayMax
+	})
+	require.ExpectedFailure(t, "NODE-602", baseline > 2*roundTrip && cancelDelayMax > time.Second)
+}
