@@ -1,4 +1,5 @@
-import { expect, test, vi } from "vitest";
+import { setTimeout as sleep } from "node:timers/promises";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { classifyOperations, type Content, decodeRecord, supersedesCall } from "../src/delivery/record.js";
 import { generateKey, type SubmissionRecord, type TradingClient } from "../src/index.js";
 import { ALL_MARKETS, KEPT_TERMS, type Operation, type OrderFields, wrapOperation } from "../src/protocol/operation.js";
@@ -112,4 +113,38 @@ test("a cancel overtakes a call whose read hangs, and fails only the later calls
   endRead();
   expect(await calls[1]).toBe("TransactionFailed");
   await vi.waitFor(() => expect(ids).toEqual([1n, 9n, 2n]), WAIT_OPTIONS);
+});
+
+/** Returns a client that has read its network, and the id of each call that it has signed. No lookup of an order ends. */
+async function startClientWithHangingLookups(signatureDelayMs = 0) {
+  const node = await startFakeNode(async ({ pathname }, body) =>
+    body || pathname.includes("/orders/") ? new Promise(() => undefined) : new FakeLedger().getLedgerAccount(""),
+  );
+  const ids: unknown[] = [];
+  const client: TradingClient = createClient([node], {
+    beforeSubmit: async (record) => {
+      await sleep(signatureDelayMs);
+      ids.push(decodeRecord(record, client.address).summaries[0].id);
+    },
+  });
+  await client.loadNetwork();
+  return { client, ids };
+}
+
+test("a cancel is signed before any timer of over 0 ms ends, although an earlier call is reading", async () => {
+  const { client, ids } = await startClientWithHangingLookups();
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout"] });
+  onTestFinished(() => void vi.useRealTimers());
+  void Promise.allSettled([client.cancelOrder("9", "KAL/COIN"), client.cancelOrder("1")]);
+  while (ids.length === 0) {
+    await sleep(1);
+    await vi.advanceTimersByTimeAsync(0);
+  }
+  expect(ids).toEqual([1n]);
+});
+
+test("a cancel follows the earlier calls that need no read of their own, also with a slow signer", async () => {
+  const { client, ids } = await startClientWithHangingLookups(20);
+  void Promise.allSettled([client.cancelOrder("1"), client.cancelOrder("2"), client.cancelOrder("3")]);
+  await vi.waitFor(() => expect(ids).toEqual([1n, 2n, 3n]), WAIT_OPTIONS);
 });

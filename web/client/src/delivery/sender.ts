@@ -28,8 +28,6 @@ const SALT_HEIGHT_BYTES = 6;
  * other call reads, because another process may have used the key since the previous call returned.
  */
 const ACCOUNT_REUSE_MS = 1000;
-/** A cancel keeps the call order if the reads of earlier calls end within this time, and overtakes them otherwise. */
-const CANCEL_DELAY_MS_MAX = 1000;
 
 type AccountReader = Pick<NodeApi, "getLedgerAccount">;
 
@@ -39,6 +37,13 @@ export interface TransactionRequest {
   requiresLane?: boolean;
   /** Whether the caller needs no progress before a block has the transaction. */
   awaitsBlock?: boolean;
+}
+
+/** A call that has not reached the tracker. */
+interface QueuedCall {
+  isReading: boolean;
+  /** The later cancels that have overtaken it. */
+  overtakingCancels: Content[];
 }
 
 export interface SenderOptions extends RetryPolicy {
@@ -52,8 +57,8 @@ export interface SenderOptions extends RetryPolicy {
 export class TransactionSender implements LaneFiller {
   /** It ends once the last call is signed, or has its position in the queue for credit. */
   #previousCall: Promise<unknown> = Promise.resolve();
-  /** For each call that has not reached the tracker, in call order, the later cancels that have overtaken it. */
-  readonly #overtakingCancels = new Set<Content[]>();
+  /** It has the order of the calls. */
+  readonly #queuedCalls = new Set<QueuedCall>();
   #previousNoOp: Promise<unknown> = Promise.resolve();
   /** The last result of #readAccount. */
   #account: wire.LedgerAccount | undefined;
@@ -73,7 +78,7 @@ export class TransactionSender implements LaneFiller {
   }
 
   /** Resolves once the transaction is signed. Calls get sequence numbers in call order, whichever resolves first, except
-   * that an urgent one overtakes those that wait for credit, and a cancel also those whose reads are slow. */
+   * that an urgent one overtakes those that wait for credit, and a cancel also those that wait for a read. */
   sendTransaction(pendingRequest: Promise<TransactionRequest>): Promise<Submission> {
     const [callTimeMs, headHeight] = [this.trust.getTimeMs(), this.trust.getHead()?.height];
     const preparation = pendingRequest.then(async (request) => {
@@ -113,21 +118,24 @@ export class TransactionSender implements LaneFiller {
       const context = { custodyAddress, callTimeMs, callHeight: Math.max(headHeight ?? 0, account.height) };
       return this.options.conditions.sendOperations(operations, context, send);
     };
-    const [previousCall, cancels] = [this.#previousCall, [] as Content[]];
-    this.#overtakingCancels.add(cancels);
+    const previousCall = this.#previousCall;
+    const call: QueuedCall = { isReading: true, overtakingCancels: [] };
+    this.#queuedCalls.add(call);
     // The object keeps the promise of the signature from delaying later calls.
     const queueing = preparation
       .then(async ({ content }) => {
-        await (content.isCancel ? waitWithTimeout(previousCall, CANCEL_DELAY_MS_MAX) : previousCall);
-        if (cancels.some((cancel) => supersedesCall(cancel, content))) throw createSupersededError();
-        for (const earlier of this.#overtakingCancels) {
-          if (earlier === cancels) break;
-          earlier.push(content);
-        }
+        call.isReading = false;
+        const canOvertake = (): boolean =>
+          content.isCancel && this.#listEarlierCalls(call).some(({ isReading }) => isReading);
+        // An earlier call that has shared the cancel's reads finishes its preparation in this turn of the event loop.
+        if (canOvertake()) await waitWithTimeout(previousCall, 0);
+        if (!canOvertake()) await previousCall;
+        if (call.overtakingCancels.some((cancel) => supersedesCall(cancel, content))) throw createSupersededError();
+        for (const earlier of this.#listEarlierCalls(call)) earlier.overtakingCancels.push(content);
         if (content.kind === "other") return { signing: this.tracker.signWithCredit(content, sign) };
         return { signing: await this.tracker.signUrgently(content, sign) };
       })
-      .finally(() => this.#overtakingCancels.delete(cancels));
+      .finally(() => this.#queuedCalls.delete(call));
     this.#previousCall = Promise.allSettled([previousCall, queueing]).then(() => undefined);
     return queueing.then(({ signing }) => signing);
   }
@@ -145,6 +153,15 @@ export class TransactionSender implements LaneFiller {
 
   async fetchSequence(lane: number): Promise<number> {
     return (await this.#readAccount()).pending_sequences[lane] ?? 0;
+  }
+
+  #listEarlierCalls(call: QueuedCall): QueuedCall[] {
+    const earlierCalls: QueuedCall[] = [];
+    for (const queued of this.#queuedCalls) {
+      if (queued === call) break;
+      earlierCalls.push(queued);
+    }
+    return earlierCalls;
   }
 
   /** After the ledger's own refusal the outcome would be unknown, because a replaced key cannot sign a no-op either. */
