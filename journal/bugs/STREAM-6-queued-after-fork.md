@@ -8,6 +8,9 @@
 
 **Fix:** That update now carries the JSON outcome, from the index.
 
-**Cost:** `queued` still precedes the outcome if the update already holds 2 MiB.
+**Later fix:** `queued` still preceded the outcome if the update already held 2 MiB. Such an outcome cannot wait for the next update, whose predecessor's final height would confirm the old inclusion.
+So it may fill an update up to 8 MiB. Beyond that the node closes the connection, and the client asks again on a new one.
 
-**Test:** `TestStreamNeverCallsATransactionQueuedThatAForkIncludesAgain`.
+**Cost:** A larger update after a fork, and a new connection for a client with over 80,000 operations or 700,000 quotes in the replaced blocks. JSON outcomes reach that size sooner.
+
+**Tests:** `TestStreamNeverCallsATransactionQueuedThatAForkIncludesAgain`, `TestStreamRepeatsTheInclusionsOfAForkBeyondTheUsualSizeOfAnUpdate` and `TestStreamEndsIfNoUpdateHoldsTheInclusionsOfAFork`.

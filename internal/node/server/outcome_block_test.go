@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"github.com/kaldera-market/kaldera/api/traderstream"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/node/history/historytest"
+	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/internal/node/server/session"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -53,6 +57,40 @@ func TestStreamNeverCallsATransactionQueuedThatAForkIncludesAgain(t *testing.T) 
 		first := require.Value(traderstream.DecodeUpdate(<-s.updates)).Statements[0]
 		require.Equal(t, traderstream.StatementJSON, first.Kind)
 		require.Equal(t, "evicted", decodeProgress(t, first).Outcome.Operations[0].Order.Reason.Code)
+	})
+}
+
+// repeatCancelsAfterFork streams transactionCount transactions, each with outcomes of about 200 kB, and includes them on two branches.
+func repeatCancelsAfterFork(t *testing.T, n *steppedNode, transactionCount int) (*testSession, []traderstream.Statement) {
+	s, cancels := n.openSession(t), slices.Repeat([]protocol.Operation{protocol.CancelOrder{ID: 1}}, 2000)
+	var transactions []*ledger.SignedTransaction
+	for sequence := range uint64(transactionCount) {
+		transactions = append(transactions, signSellerOperations(sequence, cancels...))
+		s.submit(0, transactions[sequence])
+		time.Sleep(10 * time.Second)
+	}
+	s.readStatements()
+	n.publishSigned(transactions...)
+	require.Equal(t, transactionCount, len(s.readStatements()))
+	n.Fork(1)
+	n.publishSigned(slices.Concat(transactions, []*ledger.SignedTransaction{signSellerAsk(uint64(transactionCount))})...)
+	return s, s.readStatements()
+}
+
+func TestStreamRepeatsTheInclusionsOfAForkBeyondTheUsualSizeOfAnUpdate(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		const transactionCount = 15
+		_, statements := repeatCancelsAfterFork(t, n, transactionCount)
+		require.Equal(t, slices.Repeat([]traderstream.StatementKind{traderstream.StatementIncluded}, transactionCount),
+			render.MapList(statements, func(statement traderstream.Statement) traderstream.StatementKind { return statement.Kind }))
+	})
+}
+
+func TestStreamEndsIfNoUpdateHoldsTheInclusionsOfAFork(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, statements := repeatCancelsAfterFork(t, n, 45)
+		require.Equal(t, 0, len(statements))
+		require.Equal(t, true, errors.Is(s.cause, session.ErrSlow))
 	})
 }
 

@@ -94,11 +94,11 @@ func (s *Session) encodeLine(line *api.SubmissionUpdate) ([]byte, error) {
 // replaceInclusion reports whether it has added the outcome that a transaction has after a fork. The old inclusion cannot
 // stand until the jsonWait's first line, and its revocation would call an included transaction queued.
 func (b *updateBuilder) replaceInclusion(current *transactionWait) bool {
-	if !b.hasRoom(current) {
+	if b.isOversized {
 		return false
 	}
 	line := b.client.FindOutcome(current.transaction.ID)
-	if line == nil {
+	if line == nil || !b.hasRoom(current) {
 		return false
 	}
 	encoded, err := b.encodeLine(line)

@@ -25,6 +25,8 @@ const (
 	omissionMs    = 1000
 	// statementBytesMax is the size from which further outcomes wait for the next update, which follows at once.
 	statementBytesMax = 2 << 20
+	// replacementBytesMax takes its place for an outcome that replaces an inclusion after a fork, and so cannot wait.
+	replacementBytesMax = traderstream.NodeMessageBytesMax / 2
 )
 
 // waitSummary describes the waits of a session at one head.
@@ -46,6 +48,8 @@ type updateBuilder struct {
 	waitSummary
 	update *traderstream.Update
 	view   *View
+	// isOversized is set if the update lacks an outcome that cannot wait.
+	isOversized bool
 }
 
 // buildUpdate reports whether the client needs an update, which it then records as sent.
@@ -59,6 +63,10 @@ func (s *Session) buildUpdate(update *traderstream.Update, view *View, now time.
 		if !open.hasEnded {
 			b.refreshWait(open)
 		}
+	}
+	if b.isOversized {
+		s.end(ErrSlow)
+		return false
 	}
 	s.hub.visitCount.Add(uint64(len(selected)))
 	s.removeEndedWaits(isAll)
@@ -111,8 +119,12 @@ func (b *updateBuilder) addStatement(subject *transactionWait, statement traders
 	b.update.Statements, b.isDue = append(b.update.Statements, statement), true
 }
 
-// hasRoom reports whether the update takes the outcome of current, and otherwise schedules the next update.
+// hasRoom reports whether the update takes the outcome of current, and otherwise schedules the next update or the end of the session.
 func (b *updateBuilder) hasRoom(current *transactionWait) bool {
+	if current.sentKind == traderstream.StatementIncluded {
+		b.isOversized = b.statementBytes >= replacementBytesMax
+		return !b.isOversized
+	}
 	if b.statementBytes >= statementBytesMax {
 		b.reportChange(current)
 	}
