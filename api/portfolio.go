@@ -23,7 +23,9 @@ type Portfolio struct {
 	NextCursor     string  `json:"next_cursor,omitempty" doc:"Continues open_orders on the route of the orders."`
 
 	Closures []Closure `json:"closures" doc:"The newest 25 that concern at least the last 2,000 closed orders, newest first."`
-	Refunds  []Refund  `json:"refunds" doc:"The newest 4 refunds of the closures."`
+	// SelfTrades is separate because clients of release 0.5.0 know no such reason in Closures.
+	SelfTrades []Closure `json:"self_trades,omitempty" doc:"The closures with the reason self_trade. They count toward those 25, but are listed only here."`
+	Refunds    []Refund  `json:"refunds" doc:"The newest 4 refunds of the closures."`
 
 	History *Coverage `json:"history,omitempty" doc:"Present while the node backfills its history: closures, refunds and order details may lack the missing blocks."`
 }

@@ -6,4 +6,8 @@
 
 **Cause:** That page does not know the closure reason `self_trade`.
 
-**State:** Open, without a test, because it needs the released page. Reload open tabs after a node's upgrade.
+**Fix:** The portfolio lists those closures in a field of their own, `self_trades`, which that page ignores. `closures` again has only the reasons of 0.5.0.
+
+**Cost:** None.
+
+**Tests:** `TestPortfolioListsSelfTradesApartFromItsClosures`, and the browser test of the notice in `stops.test.ts`. The released page was not run again.

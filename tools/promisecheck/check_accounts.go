@@ -135,10 +135,11 @@ func (a answer) comparePortfolio(owner ledger.Address, portfolio *api.Portfolio)
 	if omittedCount := len(account.closed) - closedOrderCountMin; omittedCount > 0 {
 		partialHeight = getClosing(account.closed[omittedCount-1].Order).Height
 	}
-	if len(portfolio.Closures) >= api.RecordCountMax {
-		partialHeight = max(partialHeight, portfolio.Closures[len(portfolio.Closures)-1].Height)
+	closures := slices.Concat(portfolio.Closures, portfolio.SelfTrades)
+	if len(closures) >= api.RecordCountMax {
+		partialHeight = max(partialHeight, slices.MinFunc(closures, func(a, b api.Closure) int { return cmp.Compare(a.Height, b.Height) }).Height)
 	}
-	for _, closure := range portfolio.Closures {
+	for _, closure := range closures {
 		if closure.Height > partialHeight && closure.Reason != api.ClosureReduced {
 			actual[fmt.Sprint(closure.Height, " ", closure.Reason)] += closure.OrderCount
 		}

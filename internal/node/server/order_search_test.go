@@ -108,6 +108,16 @@ func TestPortfolioListsTheTriggerOfAPartlyFilledOrder(t *testing.T) {
 	require.Equal(t, []string{"triggered"}, render.MapList(portfolio.Closures, func(closure api.Closure) string { return closure.Reason }))
 }
 
+// The page of release 0.5.0 throws an error for a closure with that reason.
+func TestPortfolioListsSelfTradesApartFromItsClosures(t *testing.T) {
+	n := startTestNode(t)
+	n.publishBlock(n.NewDeposit(seller, replaytest.Coin, 90_000, ""),
+		n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 1_000), newOrder(2, protocol.Buy, 4_000, 1_000)))
+	portfolio := getJSON[api.PortfolioResponse](n, "/v1/accounts/%s/portfolio", seller)
+	require.Equal(t, []api.Closure{}, portfolio.Closures)
+	require.Equal(t, []string{"self_trade"}, render.MapList(portfolio.SelfTrades, func(closure api.Closure) string { return closure.Reason }))
+}
+
 func TestOrderBeyondTheBoundOfItsResponseKeepsItsLastFill(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		bid := newOrder(1, protocol.Buy, 4_000, 1_000)

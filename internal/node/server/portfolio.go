@@ -66,7 +66,14 @@ func (r *historyReader) readPortfolio(owner ledger.Address, cache *closureCache)
 	if isWalletKnown && wallet.BlockHash == r.asOf.BlockHash {
 		portfolio.Wallet = &api.Wallet{Exists: wallet.Exists, Balances: r.server.renderWalletBalances(wallet)}
 	}
-	portfolio.Closures = r.listClosures(owner, cache)
+	portfolio.Closures = []api.Closure{}
+	for _, closure := range r.listClosures(owner, cache) {
+		if closure.Reason == protocol.ReasonSelfTrade.String() {
+			portfolio.SelfTrades = append(portfolio.SelfTrades, closure)
+		} else {
+			portfolio.Closures = append(portfolio.Closures, closure)
+		}
+	}
 	portfolio.Refunds = r.listRefunds(portfolio.Closures)
 	portfolio.History = r.getIncompleteCoverage()
 	return portfolio

@@ -1198,6 +1198,8 @@ export interface components {
       open_orders: components["schemas"]["Order"][];
       /** @description The newest 4 refunds of the closures. */
       refunds: components["schemas"]["Refund"][];
+      /** @description The closures with the reason self_trade. They count toward those 25, but are listed only here. */
+      self_trades?: components["schemas"]["Closure"][];
       /** @description The grants that have not expired. */
       trade_keys: components["schemas"]["TradeKey"][];
       /** @description Absent if the node would have to ask the ledger. */
@@ -1227,6 +1229,8 @@ export interface components {
       open_orders: components["schemas"]["Order"][];
       /** @description The newest 4 refunds of the closures. */
       refunds: components["schemas"]["Refund"][];
+      /** @description The closures with the reason self_trade. They count toward those 25, but are listed only here. */
+      self_trades?: components["schemas"]["Closure"][];
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
       /** @description The grants that have not expired. */

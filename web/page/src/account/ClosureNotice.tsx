@@ -59,11 +59,14 @@ export function ClosureNotice({ address }: AccountProps): VNode | null {
   const storageKey = `kaldera.dismissed.v1.${getNetwork().genesis_hash}.${address}`;
   const [dismissal, setDismissal] = useState(() => localStorage.getItem(storageKey) ?? "");
   const portfolio = usePortfolio(address).data;
-  const closures = portfolio?.closures.filter((closure) => !isDismissed(dismissal, closure)) ?? [];
+  const allClosures = [...(portfolio?.closures ?? []), ...(portfolio?.self_trades ?? [])];
+  const closures = allClosures
+    .filter((closure) => !isDismissed(dismissal, closure))
+    .sort((a, b) => b.height - a.height);
   if (!portfolio || closures.length === 0) return null;
 
   const dismissNotice = (): void => {
-    const next = encodeDismissal(portfolio.closures);
+    const next = encodeDismissal(allClosures);
     setDismissal(next);
     localStorage.setItem(storageKey, next);
   };
