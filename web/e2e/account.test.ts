@@ -141,6 +141,24 @@ test("the dead-man switch can be turned off, and says so when it has cancelled o
   await app.waitForText(/1 order cancelled in KAL\/COIN.* dead-man switch was not renewed/);
 });
 
+test("a tab trades without its dead-man switch once it shows that another device has turned that off", async () => {
+  const { key, client } = await devnet.createFundedAccount();
+  const app = await openPageWithKey(`${devnet.nodeUrl}/#/account`, key);
+  await app.findButton("Review switch").click();
+  await app.findButton("Set the switch").click();
+  await app.findActivity("Set the dead-man switch").getByText("Waiting for a block").waitFor();
+  await devnet.produceBlock();
+  await app.waitForText("All your orders are cancelled at");
+  await devnet.stepUntilSettled(client.cancelAllOrdersAfter(0).then(() => client.waitUntilFinal()));
+  await app.waitForText("Off. Once set");
+
+  await app.openView("Trade");
+  await app.submitOrder("Buy KAL", { Price: "3.9", Amount: "1" });
+  const id = await app.waitForSubmission("Buy");
+  await devnet.produceBlock();
+  await expect.poll(async () => (await client.api.findTransaction(id))?.operations[0]?.status).toBe("applied");
+});
+
 test("a switch in minutes is a signed time, whatever block interval the node reports, and names its account", async () => {
   const { key, client } = await devnet.createFundedAccount();
   const app = await openPage(`${devnet.nodeUrl}/#/account`);

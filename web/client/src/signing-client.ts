@@ -3,7 +3,7 @@ import { type Optional, parseDuration, parseInteger, requireInteger } from "./cc
 import { ConditionPolicy } from "./delivery/condition-policy.js";
 import { describeOvertakenDeposit, findMemoMarket, isDepositOpen } from "./delivery/memo-orders.js";
 import { listCancelledMarkets, type PendingDeposit } from "./delivery/memo-orders.js";
-import { isPaymentRecord } from "./delivery/record.js";
+import { classifyOperations, isPaymentRecord } from "./delivery/record.js";
 import { findReversal, type ReportedResult } from "./delivery/reversal.js";
 import { type TransactionRequest, TransactionSender, waitUntilSent } from "./delivery/sender.js";
 import type { Submission, SubmissionRecord } from "./delivery/submission.js";
@@ -83,6 +83,8 @@ export class SigningClient extends AccountClient {
   #previousRouting: Promise<unknown> = Promise.resolve();
   /** With a wallet: it ends once every call of the signer so far is in a block, or has failed. */
   #previousInclusion: Promise<unknown> = Promise.resolve();
+  /** It ends once each call of the wallet so far, except a deposit, is in an EVM block, has failed, or is submitTimeoutMs old. */
+  #previousWalletInclusion: Promise<unknown> = Promise.resolve();
 
   constructor({
     signer,
@@ -136,6 +138,12 @@ export class SigningClient extends AccountClient {
     await this.#requireDeadlineRules();
     const startMs = Math.max(Date.now(), this.pool.trust.getHead()?.timestampMs ?? 0);
     return { timeMs: Math.min(startMs + durationMs, Number.MAX_SAFE_INTEGER), durationMs };
+  }
+
+  /** Lets later orders rest without a dead-man switch that this client has set in a final block up to height, after which
+   * the account had none. Call it only if your user has seen that another program has removed the switch. */
+  forgetSwitch(height: number): void {
+    this.#conditions.forgetSwitchRequests(height);
   }
 
   /** Submits a deposit without waiting for a block. */
@@ -305,10 +313,13 @@ export class SigningClient extends AccountClient {
     const [sender, walletTracker] = [this.#sender, this.#walletTracker];
     if (!walletTracker) return (sender as TransactionSender).sendTransaction(building);
     // The call takes its position in the signer's queue at once, and leaves it if it turns out to be the wallet's.
+    const previousWalletInclusion = this.#previousWalletInclusion;
     const signing = sender?.sendTransaction(
-      building.then((request) =>
-        isDelegatedRequest(request) ? request : Promise.reject(new Error("the wallet sends it")),
-      ),
+      building.then(async (request) => {
+        if (!isDelegatedRequest(request)) throw new Error("the wallet sends it");
+        if (!classifyOperations(request.operations).isCancel) await previousWalletInclusion;
+        return request;
+      }),
     );
     const [callTimeMs, callHeight] = [Date.now(), this.api.heightMin];
     const [previousRouting, previousInclusion] = [this.#previousRouting, this.#previousInclusion];
@@ -332,7 +343,16 @@ export class SigningClient extends AccountClient {
       return { sending: this.#conditions.sendOperations([operation], context, send) };
     });
     this.#previousRouting = Promise.allSettled([previousRouting, routing]).then(() => undefined);
-    return routing.then(({ sending }) => sending);
+    const sending = routing.then((routed) => routed.sending);
+    const walletInclusion = building.then(async (request) => {
+      if (!signing || isDelegatedRequest(request) || request.operations[0]?.kind === "transfer") return;
+      const evmInclusion = sending.then((submission) => walletTracker.waitForEvmInclusion(submission));
+      await waitWithTimeout(evmInclusion, this.trackerOptions.submitTimeoutMs);
+    });
+    this.#previousWalletInclusion = Promise.allSettled([previousWalletInclusion, walletInclusion]).then(
+      () => undefined,
+    );
+    return sending;
   }
 
   /** Resolves to the results of the first operationCount operations once a block has applied them. */

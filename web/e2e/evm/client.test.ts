@@ -289,20 +289,28 @@ test.concurrent("a wallet's calls follow the earlier calls of its trade-only key
   expect([cancellation.orderCount, openOrderCounts]).toEqual([1, [0, 0]]);
 });
 
-// Once the bug is fixed, the order never settles, so make this a regression test and delete its row in docs/known-issues.md.
-test.concurrent("expected failure of CLIENT-401: a key's call follows its wallet's earlier one", async ({ expect }) => {
+test.concurrent("a key's order follows its wallet's earlier call, and its cancel does not wait", async ({ expect }) => {
   const wallet = devnet.takeWallet();
   const signer = generateKey(wallet.address);
-  const client = await devnet.connectClient(wallet, { signer });
+  const signedKinds: string[] = [];
+  const client = await devnet.connectClient(wallet, {
+    signer,
+    submitTimeoutMs: 600_000,
+    beforeSubmit: ({ evm }) => void signedKinds.push(evm ? "wallet" : "key"),
+  });
   await Promise.all([client.deposit("USD", "10"), client.grantTradeKey(signer.address, DAY_MS)]);
-  // The wallet's prompt stays open until the later order has ended.
+  const { id } = await client.createOrder("KAL/USD", "limit", "buy", "5", "0.4");
+  signedKinds.length = 0;
+  // The wallet's prompt stays open until the last call has ended.
   wallet.intercept = async ({ method }) => {
-    if (method === "eth_sendTransaction") await Promise.allSettled([order]);
+    if (method === "eth_sendTransaction") await cancellation;
   };
-  const revocation = client.revokeTradeKey(signer.address);
+  const withdrawal = client.withdraw("USD", "9");
   const order = client.createOrder("KAL/USD", "limit", "buy", "20", "0.4");
-  await revocation;
-  expect((await order).status).toBe("open");
+  const cancellation = client.cancelOrder(id);
+  await expect(order).rejects.toThrow(InsufficientFunds);
+  expect((await withdrawal).amount).toBe("9.000000");
+  expect(signedKinds).toEqual(["key", "wallet", "key"]);
 });
 
 test.concurrent("concurrent deposits with a memo each get their own allowance", async ({ expect }) => {

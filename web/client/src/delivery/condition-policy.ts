@@ -105,6 +105,13 @@ export class ConditionPolicy {
     }
   }
 
+  /** Forgets the account's requests for the switch that are final in a block up to height. */
+  forgetSwitchRequests(height: number): void {
+    const isLater = ({ submission }: SwitchRequest): boolean =>
+      submission?.state.status !== "final" || submission.state.height > height;
+    this.#switchRequests.set(this.#account, this.#switchRequests.get(this.#account)?.filter(isLater) ?? []);
+  }
+
   /** On an EVM chain, validateRecipientForm has required the 0x form of every recipient. */
   #paysOtherWallet({ to }: OperationSummary): boolean {
     return this.#isEvm && to !== undefined && to !== this.#account;

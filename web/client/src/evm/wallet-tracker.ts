@@ -41,6 +41,8 @@ export interface WalletRecord extends SentCall {
 
 export class WalletTracker {
   readonly #submissions = new Map<string, Submission>();
+  /** Each ends once an EVM block has the call, or the call has ended. */
+  readonly #evmInclusions = new WeakMap<Submission, Promise<void>>();
   #previousCall: Promise<Submission> | undefined;
 
   constructor(
@@ -54,6 +56,11 @@ export class WalletTracker {
   /** The calls that have neither failed nor become final. */
   listTracked(): Submission[] {
     return [...this.#submissions.values()];
+  }
+
+  /** Resolves once an EVM block has the call of submission, even if it is not finalized, or once the call has ended. */
+  async waitForEvmInclusion(submission: Submission): Promise<void> {
+    await this.#evmInclusions.get(submission);
   }
 
   /** A deposit's memo has its addresses in the 0x form. */
@@ -103,9 +110,16 @@ export class WalletTracker {
     const submission = new Submission(record);
     this.#submissions.set(record.id, submission);
     submission.setProgress({ stage: "mempool" });
-    this.#followCall(submission, record.evm)
-      .catch((error: Error) => submission.setFailure(error))
-      .finally(() => this.#submissions.delete(record.id));
+    const call = record.evm;
+    const inclusion = new Promise<void>((resolve) => {
+      void this.#followCall(submission, call, resolve)
+        .catch((error: Error) => submission.setFailure(error))
+        .finally(() => {
+          this.#submissions.delete(record.id);
+          resolve();
+        });
+    });
+    this.#evmInclusions.set(submission, inclusion);
     return submission;
   }
 
@@ -164,7 +178,7 @@ export class WalletTracker {
     }
   }
 
-  async #followCall(submission: Submission, call: WalletRecord): Promise<void> {
+  async #followCall(submission: Submission, call: WalletRecord, onReceipt: () => void): Promise<void> {
     while (!(await this.loadNetwork().catch(() => undefined))) await this.#waitForPoll();
     const { network, endpoint } = this.pool.trust.requireEvm();
     if (submission.record.custodyAddress !== network.custodyAddress) {
@@ -172,6 +186,7 @@ export class WalletTracker {
     }
     for (const watcher = new InclusionWatcher(endpoint, network.chainId, call); ; await this.#waitForPoll()) {
       const { receipt, isFinalized } = await this.#pollChain(watcher);
+      if (receipt) onReceipt();
       if (!receipt || !isFinalized) continue;
       const log = receipt.logs.find((candidate) => matchesLog(candidate, call.log));
       if (!log && receipt.logs.some((candidate) => matchesLog(candidate, { ...call.log, data: undefined }))) {

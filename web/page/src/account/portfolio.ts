@@ -3,6 +3,7 @@ import { useMemo } from "preact/hooks";
 import { client, isCurrent } from "../state/node";
 import { BACKGROUND_SCHEDULE, type Query, useQuery } from "../state/query";
 import { type TopicSource, useTopic } from "../state/topic";
+import { recordSwitchState } from "../state/traders";
 
 /** An account's funds on the exchange. */
 export type Holdings = Pick<wire.Portfolio, "balances">;
@@ -41,8 +42,15 @@ export function findAvailable(holdings: Holdings | undefined, asset: string): st
 function createPortfolioSource(address: string): TopicSource<wire.Portfolio> {
   return {
     topic: `portfolio:${address}`,
-    applyMessage: ({ portfolio }) => portfolio,
+    applyMessage: ({ portfolio, height = 0 }) => {
+      if (portfolio) recordSwitchState(address, portfolio, height);
+      return portfolio;
+    },
     isAccountData: true,
-    loadValue: () => client.api.getPortfolio(address),
+    loadValue: async () => {
+      const portfolio = await client.api.getPortfolio(address);
+      recordSwitchState(address, portfolio, portfolio.height);
+      return portfolio;
+    },
   };
 }

@@ -29,9 +29,8 @@ export function convertSubmission(
   if (outcome?.order && outcome.status === "applied") {
     return { ...included, summary: summarizeOrder(outcome.order, lookup.inclusion.height, averagePrice) };
   }
-  // Only this tab remembers the switch, which another may have turned off.
   const advice =
-    outcome?.reason?.code === "switch_not_set" ? " Set the switch again, or reload to trade without it." : "";
+    outcome?.reason?.code === "switch_not_set" ? " Set the switch again, or repeat the order to trade without it." : "";
   return { ...included, summary: localizeDecimals((outcome ?? lookup).summary) + advice };
 }
 

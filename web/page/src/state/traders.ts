@@ -4,6 +4,7 @@ import {
   type SubmissionRecord,
   TradingClient,
   TransactionFailed,
+  type wire,
 } from "@kaldera/client";
 import { createSigner, getTradedAccount } from "../keys/session";
 import { wallet } from "../wallet/connection";
@@ -16,6 +17,8 @@ const LAST_CALL_TIMEOUT_MS = 30_000;
 
 const tradingClients = new Map<string, TradingClient>();
 const walletClients = new WeakMap<EvmWallet, TradingClient>();
+/** For each account whose dead-man switch the page shows as off, the height of that portfolio. */
+const switchOffHeights = new Map<string, number>();
 let previousSigning: Promise<unknown> = Promise.resolve();
 let handleSignature: SignatureHandler | undefined;
 
@@ -24,7 +27,17 @@ let handleSignature: SignatureHandler | undefined;
  * transactions until they are final.
  */
 export function getTradingClient(keyAddress: string): TradingClient {
-  if (keyAddress === wallet.value?.address) return getWalletClient(wallet.value);
+  const trader = keyAddress === wallet.value?.address ? getWalletClient(wallet.value) : getKeyClient(keyAddress);
+  trader.forgetSwitch(switchOffHeights.get(trader.address.toLowerCase()) ?? 0);
+  return trader;
+}
+
+/** Records the state of the dead-man switch that the page shows, because another device may have turned it off. */
+export function recordSwitchState(address: string, portfolio: wire.Portfolio, height: number): void {
+  switchOffHeights.set(address.toLowerCase(), portfolio.cancel_all_height ? 0 : height);
+}
+
+function getKeyClient(keyAddress: string): TradingClient {
   const account = getTradedAccount(keyAddress);
   const trader =
     tradingClients.get(keyAddress + account) ??
