@@ -33,6 +33,6 @@ Each run with the prefault directly followed one without, whose freed pages the 
 In an earlier pair at the full peak, a gateway's samples in `asyncPreempt` fell from 1.3 s to under 0.2 s in 15 s, and the prefault took 1.2 s. The machine was too overloaded then for any gain in latency.
 
 **Cost.** An idle node's resident memory is its heap's goal and not its use: up to 1 GiB more on a gateway, and half of the live heap on a signer. A busy node reached that anyway, and the soft memory limit bounds the goal.
-A heap whose goal is below 128 MiB is left alone: [a devnet used twice the memory](bugs/devnet-prefault-memory.md).
+A heap whose goal is below 384 MiB is left alone: [a devnet used twice the memory](bugs/devnet-prefault-memory.md), and [one client's requests cost twice as much](bugs/PUBLIC-6-prefault-multiplies-held-requests.md).
 
 **Not covered.** The ledger's processes, kernels before 5.14, and systems on which the node advises no huge pages, because they are always or never on.

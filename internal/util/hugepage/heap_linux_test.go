@@ -69,6 +69,8 @@ func TestOnlyALargeHeapIsPrefaulted(t *testing.T) {
 		require.NoError(t, piece.readResidency(piece.addresses[0]))
 		return countAbsentPages(piece.residency) * os.Getpagesize()
 	}
+	const oneClientGoalBytes = 275 << 20 // The goal of a small gateway at which one client has its 1,024 requests in progress.
+	require.Equal(t, pieceBytes, measureAbsentBytes(oneClientGoalBytes))
 	require.Equal(t, pieceBytes, measureAbsentBytes(prefaultGoalBytesMin-1))
 	require.Equal(t, 0, measureAbsentBytes(prefaultGoalBytesMin))
 }

@@ -17,8 +17,9 @@ const (
 	prefaultInterval = time.Second
 	// prefaultStepBytes is one huge page. The kernel holds the lock of the address space during a step.
 	prefaultStepBytes = 2 << 20
-	// A heap whose goal is below prefaultGoalBytesMin takes few faults, and one machine may run many such nodes.
-	prefaultGoalBytesMin = 128 << 20
+	// A heap whose goal is below prefaultGoalBytesMin takes few faults, and one machine may run many such nodes. A gateway's goal is
+	// five times its live data, so the bound must exceed five times what one client's incomplete requests hold.
+	prefaultGoalBytesMin = 384 << 20
 )
 
 // PrefaultHeap keeps as much of the range of AdviseHeap resident as the heap will use before its next collection, until ctx ends.
