@@ -14,23 +14,28 @@ import (
 
 // Every node must give one answer for a block, whenever it has arrived and whatever orphans have preceded it.
 func TestTwoMissedBlocksAreAStallOnEveryNode(t *testing.T) {
-	expected := []api.SettlementState{api.SettlementPaying, api.SettlementStalled, api.SettlementStalled, api.SettlementStalled}
+	expected := []api.SettlementState{api.SettlementPaying, api.SettlementStalled, api.SettlementStalled, api.SettlementStalled, api.SettlementStalled}
 	for _, hasPost := range []bool{false, true} {
 		for _, appliesOrphans := range []bool{false, true} {
 			for _, intervalMs := range []uint64{0, ledger.DefaultIntervalMs} {
-				require.Equal(t, expected, listStatesAfterReorg(hasPost, appliesOrphans, intervalMs))
+				require.Equal(t, expected, listStatesAfterReorg((*controller.Controller).GetChainSettlement, hasPost, appliesOrphans, intervalMs))
 			}
 		}
 	}
 }
 
-// The blocks of a reorg appear at once, so no signer could have added the batch to them.
-func TestExpectedFailureReorgIsNoStall(t *testing.T) {
-	require.ExpectedFailure(t, "EVM-20", listStatesAfterReorg(false, true, 0)[1] == api.SettlementStalled)
+// EVM-20: the blocks of a reorg appear at once, so no signer could have added the batch to them.
+func TestReorgThatTheNodeHasSeenIsNoStallInItsStatus(t *testing.T) {
+	require.Equal(t, []api.SettlementState{api.SettlementPaying, api.SettlementPaying, api.SettlementPaying, api.SettlementPaying, api.SettlementStalled},
+		listStatesAfterReorg((*controller.Controller).GetSettlement, false, true, 0))
 }
 
-// listStatesAfterReorg returns the state after each of four blocks that miss a batch. The first replaces an orphan.
-func listStatesAfterReorg(hasPost, appliesOrphans bool, intervalMs uint64) (states []api.SettlementState) {
+func TestExpectedFailureUnseenReorgIsNoStall(t *testing.T) {
+	require.ExpectedFailure(t, "EVM-20", listStatesAfterReorg((*controller.Controller).GetSettlement, false, false, 0)[1] == api.SettlementStalled)
+}
+
+// listStatesAfterReorg returns the state after each of five blocks that miss a batch. The first replaces an orphan.
+func listStatesAfterReorg(getSettlement func(*controller.Controller) api.Settlement, hasPost, appliesOrphans bool, intervalMs uint64) (states []api.SettlementState) {
 	var nowMs uint64
 	genesis, signingKey := replaytest.NewGenesis(4, 1), ledger.NewEVMPrivateKey(ledger.Seed{1})
 	replaytest.ConvertToEVM(genesis)
@@ -51,14 +56,14 @@ func listStatesAfterReorg(hasPost, appliesOrphans bool, intervalMs uint64) (stat
 	}
 	producer.Fork(1)
 	batchID := node.Chain().State().Payouts().Outstanding()[0].ID
-	for index := range 4 {
+	for index := range 5 {
 		var transactions []ledger.IncludedTransaction
 		if hasPost && index == 1 {
 			post := protocol.PostSignatures{Signatures: []protocol.PostedSignature{{BatchID: batchID, Signature: signingKey.Sign(batchID)}}}
 			transactions = append(transactions, producer.NewOperations(signingKey.Address(), post))
 		}
 		applyBlock(producer.Produce(transactions...))
-		states = append(states, node.GetSettlement().State)
+		states = append(states, getSettlement(node).State)
 	}
 	return states
 }

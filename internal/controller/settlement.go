@@ -55,21 +55,14 @@ func (c *Controller) updateChainExcusedHeight(head *event.Block) {
 	c.chainExcusedHeights[head.Height%count] = max(c.chainExcusedHeights[(head.Height-1)%count], excusedHeight)
 }
 
-// getReportedExcusedHeight returns the block from which every node counts a stall. A derived header names no branch, so on
-// an EVM chain only some nodes know of a reorg, and none may use that.
-func (c *Controller) getReportedExcusedHeight() uint64 {
-	if c.config.Genesis.ChainID.IsEVM() {
-		return c.chainExcusedHeights[c.chain.Head().Height%uint64(len(c.chainExcusedHeights))]
-	}
-	return c.excusedHeight
+// batchDelay is how long blocks have missed the oldest batch: since excusedHeight, and for stallMs if isOverdue.
+type batchDelay struct {
+	excusedHeight uint64
+	isOverdue     bool
 }
 
-// isBatchOverdue reports whether blocks have missed the oldest batch for stallMs. On an EVM chain whose finality lags, the
-// contract accepts a batch several heights before a derived block shows that.
-func (c *Controller) isBatchOverdue() bool {
-	batches := c.listSignableBatches()
-	return c.chain.Head().Height >= c.getReportedExcusedHeight()+c.countBlocks(stallMs) &&
-		(len(batches) == 0 || batches[0].Transaction.Sequence >= c.poster.acceptedSequence)
+func (c *Controller) computeDelay(excusedHeight uint64) batchDelay {
+	return batchDelay{excusedHeight, c.chain.Head().Height >= excusedHeight+c.countBlocks(stallMs)}
 }
 
 // GetHaltedSettlement is GetSettlement for a node that has halted, also in an earlier run.
@@ -82,7 +75,23 @@ func (c *Controller) GetHaltedSettlement() api.Settlement {
 
 // GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
 // controller cannot tell: while it syncs, and after a halt that other nodes may not share.
+//
+// On an EVM chain it also uses what no derived block shows: a reorg that this node has seen, and a batch that the contract has
+// accepted while finality lags.
 func (c *Controller) GetSettlement() api.Settlement {
+	delay := c.computeDelay(c.excusedHeight)
+	if batches := c.listSignableBatches(); len(batches) > 0 && batches[0].Transaction.Sequence < c.poster.acceptedSequence {
+		delay.isOverdue = false
+	}
+	return c.describeSettlement(delay)
+}
+
+// GetChainSettlement is GetSettlement from the blocks of the current chain alone, so that all nodes of an EVM chain agree on it.
+func (c *Controller) GetChainSettlement() api.Settlement {
+	return c.describeSettlement(c.computeDelay(c.chainExcusedHeights[c.chain.Head().Height%uint64(len(c.chainExcusedHeights))]))
+}
+
+func (c *Controller) describeSettlement(delay batchDelay) api.Settlement {
 	state := c.chain.State()
 	if c.state == Halted {
 		return c.GetHaltedSettlement()
@@ -90,7 +99,7 @@ func (c *Controller) GetSettlement() api.Settlement {
 	if c.state != Live {
 		return api.Settlement{}
 	}
-	signers, evidence := state.Signers(), c.collectEvidence()
+	signers, evidence := state.Signers(), c.collectEvidence(delay)
 	settlement := api.Settlement{
 		State:                api.SettlementPaying,
 		SignedBasisPoints:    protocol.MulDivFloor(evidence.weight, protocol.BasisPointsPerUnit, signers.Active().TotalWeight),
@@ -111,7 +120,7 @@ func (c *Controller) GetSettlement() api.Settlement {
 		settlement.State = api.SettlementStalled
 		settlement.Detail = protocol.CheckSignedRules(signers.Parameters()[protocol.RulesVersion]).Error()
 		return settlement
-	case lacksThreshold || c.isBatchOverdue():
+	case lacksThreshold || delay.isOverdue:
 		settlement.State = api.SettlementStalled
 	default:
 		return settlement
@@ -162,9 +171,9 @@ type signingEvidence struct {
 }
 
 // collectEvidence uses the posts during a stall, and otherwise the heartbeats.
-func (c *Controller) collectEvidence() signingEvidence {
+func (c *Controller) collectEvidence(delay batchDelay) signingEvidence {
 	signers := c.getRegistry()
-	hasPosts := c.isBatchOverdue()
+	hasPosts := delay.isOverdue
 	evidence := signingEvidence{predicate: "sends heartbeats"}
 	if hasPosts {
 		evidence.predicate = "signs"
@@ -178,7 +187,7 @@ func (c *Controller) collectEvidence() signingEvidence {
 		}
 		evidence.missing = append(evidence.missing, operator.Owner)
 		// A correct node has posted by then, and sends no heartbeat ahead of a post.
-		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > c.getReportedExcusedHeight()+c.countBlocks(postingMs)
+		hasSeenMiss := record.HeartbeatHeight-record.LagBlocks > delay.excusedHeight+c.countBlocks(postingMs)
 		if health == registry.Healthy && hasSeenMiss {
 			evidence.withholding = append(evidence.withholding, operator.Owner)
 		}

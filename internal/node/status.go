@@ -89,6 +89,9 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.State = api.NodeState(current.State)
 	status.Signing = false
 	status.Settlement = source.GetSettlement()
+	if source.Chain().Genesis().EVM != nil {
+		status.ChainSettlement = new(source.GetChainSettlement())
+	}
 	status.Head = current.Head
 	status.SignedHead = nil
 	if heads := source.GetHeads(); len(heads.Headers) > 0 && heads.GetLast().Height == current.Head.Height {
@@ -104,7 +107,7 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	switch {
 	case p.savedHalt != nil:
 		status.State, status.Halt, status.Detail = api.StateHalted, &p.savedHalt.Halt, p.savedHalt.Halt.Detail
-		status.Settlement = source.GetHaltedSettlement()
+		status.Settlement, status.ChainSettlement = source.GetHaltedSettlement(), nil
 		switch {
 		case p.hasFrozenState && current.Head.Height == p.savedHalt.HeadHeight:
 		case p.hasLostFrozenState():

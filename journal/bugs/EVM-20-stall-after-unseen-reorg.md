@@ -12,4 +12,4 @@
 
 **Test:** One that replaced the test that expected the bug.
 
-**Later:** The fix of [RECORD-302](RECORD-302-nodes-disagree-about-a-stall.md) undid this one, because nodes disagreed. The bug is open, with `TestExpectedFailureReorgIsNoStall`.
+**Later:** The fix of [RECORD-302](RECORD-302-nodes-disagree-about-a-stall.md) undid this one, because nodes disagreed. The status excuses a reorg again if the node has seen it. For an unseen one the bug is open, with `TestExpectedFailureUnseenReorgIsNoStall`.

@@ -26,6 +26,17 @@ A refused deposit is safe to repeat, while one that is sent into an unreported s
 **A second cause:** A batch that the contract has accepted is no stall, and each node learns that from its own endpoint. In a run of the promise check on geth, three nodes that had been paused said `paying` at the last block of a stall.
 A deriver now reports accepted batches only while finality holds back a height, the case for which the exemption exists. Deciding that from the heartbeats' lag was tried and dropped: they show a new lag no sooner than the batch does.
 
-**What remains:** While finality lags, the exemption still depends on when a node asks.
+**Final fix:** No function of the blocks has all three properties, and slow finality adds a second pair of equal histories: a batch in an unfinalized block, and no batch. But two routes had one answer for two questions.
+`/v1/queue` describes a block, and must be equal on all nodes. It now counts every missed block, with no exemption. `/v1/status` describes a node, and is what clients and alerts act on.
+It excuses a reorg that the node has seen, as on the simulated ledger, and a batch that the contract has accepted.
 
-**Test:** `TestTwoMissedBlocksAreAStallOnEveryNode` requires equal answers for every arrival time, with and without the orphan and a post. `TestDeriverReportsNoAcceptedBatchWhileFinalityIsPrompt` covers the second cause.
+| Route | A stall shows after 2 blocks | Nodes agree | A reorg is no stall |
+|---|---|---|---|
+| `/v1/queue` | Yes | Yes | No |
+| `/v1/status` | Yes | Not promised | If the node saw it |
+
+**Cost:** The two can differ for a few blocks. With finality after four heights, the queue says `stalled` at one block of each batch.
+
+**What remains:** A node that never saw the replaced blocks has the inputs of one that was paused during a real stall. It reports the stall, which is the safe error (EVM-20).
+
+**Test:** `TestReorgThatTheNodeHasSeenIsNoStallInItsStatus` covers the status. `TestTwoMissedBlocksAreAStallOnEveryNode` requires equal answers for every arrival time, with and without the orphan and a post. `TestDeriverReportsNoAcceptedBatchWhileFinalityIsPrompt` covers the second cause.

@@ -46,6 +46,8 @@ type NodeStatus struct {
 	// LacksFrozenState is set if the node has halted, but serves as little as a syncing one for good.
 	LacksFrozenState bool
 	Settlement       api.Settlement
+	// ChainSettlement is Settlement from the blocks alone. It is nil unless they can differ, as on an EVM chain.
+	ChainSettlement *api.Settlement
 	// SummarizeProposals is nil until the node is live.
 	SummarizeProposals func() api.ProposalSummary
 

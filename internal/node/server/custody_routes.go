@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -83,6 +84,7 @@ func (s *Server) getQueue(ctx context.Context, input *queueInput) (api.Queue, er
 			stats, batches, locations = outbox.GetStats(), outbox.Outstanding(), copyLocations(outbox, input.Limit)
 			deferrals = copyDeferrals(outbox, input.Limit)
 		})
+		status := s.getNodeStatus()
 		unpaidCount := stats.QueuedLimitRefunds + stats.QueuedOthers + stats.OutstandingTransfers
 		return api.Queue{
 			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,
@@ -91,7 +93,7 @@ func (s *Server) getQueue(ctx context.Context, input *queueInput) (api.Queue, er
 			Deferred: render.MapList(deferrals, func(deferral payout.Deferral) api.Payout {
 				return r.RenderDeferredPayout(r.findCause(deferral.Payout), &deferral)
 			}),
-			Settlement:  s.getNodeStatus().Settlement,
+			Settlement:  *cmp.Or(status.ChainSettlement, &status.Settlement),
 			History:     r.view.GetCoverage(history.ClassFunds),
 			DrainBlocks: (unpaidCount + ledger.TransfersPerBlockMax - 1) / ledger.TransfersPerBlockMax,
 			Next: render.MapList(locations, func(location payout.Location) api.Payout {
