@@ -12,6 +12,7 @@
 
 **Second fix:** Ahead of a pending cancel, an account without no-ops uses a reserve of 4,096 that the gateway's accounts share, and that gains 64 a minute. A repeated no-op is debited once.
 That costs an operator at most 64 no-ops a minute, after the first 4,096.
+On geth with four gateways, a key with an allowance of 3 sent 900 orders in 3 s. Its `CancelAll` returned after 28 s, which the client's retries take, and had not after 72 s without the reserve.
 
 **What remains:** A stranger can use the reserve. A gateway cannot tell its no-ops from a trader's: both precede the cancel of an open order, and the stranger then posts another transaction with the cancel's number.
 So any bound on the unpaid gas can be exhausted. The real fix is a transaction that skips sequence numbers, which changes the ledger's format, both mempools and both clients. It was not attempted.

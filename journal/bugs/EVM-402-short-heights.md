@@ -9,6 +9,10 @@
 **Failed attempt:** `deploy` refused heights below 2.64 s. That also refused the manual's launch on a chain with blocks of 1 s, which both launch tests and the default network of the reproductions on geth use.
 It still let periods end 12% early, and could not cover a chain that later becomes faster. It was reverted.
 
-**State:** Open. The rules would have to count periods in time, or take the height's duration from the genesis.
+**Fix:** `chain-id` suggests heights of at least 2.97 s, and `deploy` refuses those below 2.94 s. Local chains are exempt, as a devnet's interval is: their owner selects the pace, and their coins have no value. `verify` still accepts 2 s, so that an operator can join a running exchange.
 
-**Test:** The expected failure `TestExpectedFailureLaunchRefusesHeightsThatShortenEveryPeriodByAThird`.
+**Cost:** With blocks of 0.45 s a height has 7 blocks instead of 6. The launch tests, whose heights last 2 s, now use the chain id 31337.
+
+**What remains:** A chain can become faster after the launch. `blocks_per_height` is in the contract, so the rules would have to count every period in time. That was not attempted.
+
+**Test:** `TestTimingSelectsHeightsOfAboutThreeSeconds`, and the expected failure `TestExpectedFailureRunningExchangeHasHeightsThatKeepItsPeriods`.

@@ -64,7 +64,8 @@ func newChainIDCommand() *cobra.Command {
 		}
 		nonce, err := endpoint.PendingNonceAt(ctx, creator)
 		blocksPerHeight, lagBlocksMax := timing.SelectBlocksPerHeight(), protocol.NewDefaultParameters()[protocol.LagBlocksMax]
-		err = cmp.Or(err, timing.CheckBlocksPerHeight(blocksPerHeight), timing.CheckFinality(blocksPerHeight, lagBlocksMax), chaincheck.CheckFeeLimit(ctx, endpoint, chainNumber))
+		err = cmp.Or(err, timing.CheckBlocksPerHeight(blocksPerHeight), timing.CheckPeriods(chainNumber, blocksPerHeight),
+			timing.CheckFinality(blocksPerHeight, lagBlocksMax), chaincheck.CheckFeeLimit(ctx, endpoint, chainNumber))
 		if err != nil {
 			return err
 		}
@@ -170,7 +171,8 @@ authority over it. The command can be repeated after an interruption.`,
 		return runWithGenesis(command.Context(), arguments[0], getAddress(), func(s launchSession) error {
 			// verify omits these checks, so that an operator can join any running exchange.
 			finalityErr := s.timing.CheckFinality(s.genesis.EVM.BlocksPerHeight, s.genesis.Parameters[protocol.LagBlocksMax])
-			if err := cmp.Or(finalityErr, s.deployed.CheckTokens(command.Context(), s.endpoint)); err != nil {
+			periodsErr := s.timing.CheckPeriods(s.deployed.ChainNumber, s.genesis.EVM.BlocksPerHeight)
+			if err := cmp.Or(finalityErr, periodsErr, s.deployed.CheckTokens(command.Context(), s.endpoint)); err != nil {
 				return err
 			}
 			reportProgress := func(step string) { fmt.Fprintln(command.ErrOrStderr(), step) }

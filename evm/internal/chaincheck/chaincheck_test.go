@@ -104,10 +104,13 @@ func TestTimingSelectsHeightsOfAboutThreeSeconds(t *testing.T) {
 	_, err = chaincheck.MeasureTiming(t.Context(), chain.Client)
 	require.ErrorContains(t, err, "32s older than the latest")
 
-	for blockTime, expected := range map[time.Duration]uint64{450 * time.Millisecond: 6, 2010 * time.Millisecond: 2, 2990 * time.Millisecond: 1} {
+	for blockTime, expected := range map[time.Duration]uint64{450 * time.Millisecond: 7, 2010 * time.Millisecond: 2, 2990 * time.Millisecond: 1} {
 		timing := chaincheck.Timing{BlockTime: blockTime}
 		require.Equal(t, expected, timing.SelectBlocksPerHeight())
 		require.NoError(t, timing.CheckBlocksPerHeight(expected))
+		require.NoError(t, timing.CheckPeriods(97, expected))
+		require.ErrorContains(t, timing.CheckPeriods(80002, expected-1), "would end early")
+		require.NoError(t, timing.CheckPeriods(geth.ChainNumber, expected-1))
 	}
 	require.ErrorContains(t, chaincheck.Timing{BlockTime: 12 * time.Second}.CheckBlocksPerHeight(1), "a height lasts 12s")
 }

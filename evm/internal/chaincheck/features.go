@@ -30,7 +30,10 @@ const (
 )
 
 // testChainNumbers holds the chains whose coins have no value: BNB Smart Chain's testnet, two local chains, and Polygon's Amoy.
-var testChainNumbers = []uint64{97, 1337, 31337, 80002}
+var (
+	localChainNumbers = []uint64{1337, 31337}
+	testChainNumbers  = slices.Concat([]uint64{97}, localChainNumbers, []uint64{80002})
+)
 
 // Connect returns a client of the WebSocket URL or Unix socket at address, and the id of its chain. It checks the
 // encodings in up to sampleCount finalized blocks with receipts.

@@ -8,6 +8,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
-func TestExpectedFailureLaunchRefusesHeightsThatShortenEveryPeriodByAThird(t *testing.T) {
+// An operator who joins a running exchange passes only this check.
+func TestExpectedFailureRunningExchangeHasHeightsThatKeepItsPeriods(t *testing.T) {
 	require.ExpectedFailure(t, "EVM-402", chaincheck.Timing{BlockTime: 2 * time.Second}.CheckBlocksPerHeight(1) == nil)
 }

@@ -3,6 +3,7 @@ package chaincheck
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/ethclient"
@@ -16,6 +17,10 @@ const (
 	heightTime    = ledger.DefaultIntervalMs * time.Millisecond
 	heightTimeMin = heightTime * 2 / 3
 	heightTimeMax = heightTime * 2
+	// A new exchange needs heights of launchTimeMin, so that no period ends early by more than the measurement's error. The suggested
+	// height has a margin for a second measurement.
+	launchTimeMin    = heightTime * 98 / 100
+	suggestedTimeMin = heightTime * 99 / 100
 	// finalityDelayMax bounds the age of the newest derived block, which delays every order and payment.
 	finalityDelayMax = 30 * time.Second
 	// finalityHeightsMax keeps a transaction's inclusion within the ledger.GapBlocksMax blocks for which a relay holds it, and
@@ -61,15 +66,25 @@ func MeasureTiming(ctx context.Context, endpoint *ethclient.Client) (timing Timi
 	return timing, nil
 }
 
-// SelectBlocksPerHeight returns the fewest blocks that last at least nine tenths of a height.
+// SelectBlocksPerHeight returns the fewest blocks that last as long as a height.
 func (t Timing) SelectBlocksPerHeight() uint64 {
-	return uint64(min((heightTime*9/10+t.BlockTime-1)/t.BlockTime, ledger.EVMBlocksPerHeightMax))
+	return uint64(min((suggestedTimeMin+t.BlockTime-1)/t.BlockTime, ledger.EVMBlocksPerHeightMax))
 }
 
 // CheckBlocksPerHeight returns an error unless blockCount blocks last about as long as the exchange's periods assume.
 func (t Timing) CheckBlocksPerHeight(blockCount uint64) error {
 	if actual := time.Duration(blockCount) * t.BlockTime; actual < heightTimeMin || actual > heightTimeMax {
 		return fmt.Errorf("with blocks_per_height %d and a block every %s, a height lasts %s, expected %s to %s", blockCount, t.BlockTime, actual, heightTimeMin, heightTimeMax)
+	}
+	return nil
+}
+
+// CheckPeriods returns an error if heights of blockCount blocks would end the periods of a new exchange early. The owner of a local
+// chain selects its pace, as on a devnet.
+func (t Timing) CheckPeriods(chainNumber, blockCount uint64) error {
+	if actual := time.Duration(blockCount) * t.BlockTime; actual < launchTimeMin && !slices.Contains(localChainNumbers, chainNumber) {
+		return fmt.Errorf("with blocks_per_height %d and a block every %s, a height lasts %s, expected at least %s: the bonds' lock and every other period would end early",
+			blockCount, t.BlockTime, actual, launchTimeMin)
 	}
 	return nil
 }

@@ -31,7 +31,8 @@ import (
 )
 
 const (
-	launchChainNumber = 80002
+	// launchChainNumber is a local chain, because two blocks of a second would be too short a height for any other.
+	launchChainNumber = 31337
 	// launchBlocksPerHeight is that of docs/evm-launch.md.
 	launchBlocksPerHeight = 2
 	// launchStepDelay lets the relays act between two heights.
