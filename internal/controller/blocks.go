@@ -44,7 +44,7 @@ func (c *Controller) ApplyBlock(verified *replay.VerifiedBlock) (*event.Block, e
 	c.distances.UpdateRoundTrip()
 	c.updatePool()
 	c.updateMissedBlocks(block, startsBranch)
-	c.updateChainExcusedHeight(block)
+	c.updateChainExcusedHeight(block, block.Source.Branch != previous.Branch)
 	c.collectPostedSignatures(block.Source)
 	c.scheduleMempoolCheck()
 	// A controller that is catching up applies many old blocks at once. Acting on one of them for each new

@@ -46,13 +46,22 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
 }
 
-// updateChainExcusedHeight is updateMissedBlocks without the excuse of a fork.
-func (c *Controller) updateChainExcusedHeight(head *event.Block) {
-	excusedHeight, count := head.Height, uint64(len(c.chainExcusedHeights))
-	if c.hasMissedBatch(head) {
+// updateChainExcusedHeight is updateMissedBlocks without any effect of an orphan, which only some nodes have applied. hasNewBranch is
+// set if the header of head shows a fork, as none of an EVM chain does.
+func (c *Controller) updateChainExcusedHeight(head *event.Block, hasNewBranch bool) {
+	excusedHeight, parentHeight := head.Height, head.Height-1
+	parentExcusedHeight := *c.locateChainExcusedHeight(parentHeight)
+	switch {
+	case hasNewBranch && parentHeight <= parentExcusedHeight+c.countCollectionBlocks():
+		excusedHeight = head.Height + ledger.FinalityDepth
+	case c.hasMissedBatch(head):
 		excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
 	}
-	c.chainExcusedHeights[head.Height%count] = max(c.chainExcusedHeights[(head.Height-1)%count], excusedHeight)
+	*c.locateChainExcusedHeight(head.Height) = max(parentExcusedHeight, excusedHeight)
+}
+
+func (c *Controller) locateChainExcusedHeight(height uint64) *uint64 {
+	return &c.chainExcusedHeights[height%uint64(len(c.chainExcusedHeights))]
 }
 
 // batchDelay is how long blocks have missed the oldest batch: since excusedHeight, and for stallMs if isOverdue.
@@ -79,6 +88,9 @@ func (c *Controller) GetHaltedSettlement() api.Settlement {
 // On an EVM chain it also uses what no derived block shows: a reorg that this node has seen, and a batch that the contract has
 // accepted while finality lags.
 func (c *Controller) GetSettlement() api.Settlement {
+	if !c.config.Genesis.ChainID.IsEVM() {
+		return c.GetChainSettlement()
+	}
 	delay := c.computeDelay(c.excusedHeight)
 	if batches := c.listSignableBatches(); len(batches) > 0 && batches[0].Transaction.Sequence < c.poster.acceptedSequence {
 		delay.isOverdue = false
@@ -86,9 +98,9 @@ func (c *Controller) GetSettlement() api.Settlement {
 	return c.describeSettlement(delay)
 }
 
-// GetChainSettlement is GetSettlement from the blocks of the current chain alone, so that all nodes of an EVM chain agree on it.
+// GetChainSettlement is GetSettlement from the blocks of the current chain alone, so that all nodes agree on it.
 func (c *Controller) GetChainSettlement() api.Settlement {
-	return c.describeSettlement(c.computeDelay(c.chainExcusedHeights[c.chain.Head().Height%uint64(len(c.chainExcusedHeights))]))
+	return c.describeSettlement(c.computeDelay(*c.locateChainExcusedHeight(c.chain.Head().Height)))
 }
 
 func (c *Controller) describeSettlement(delay batchDelay) api.Settlement {

@@ -84,6 +84,23 @@ func TestForkIsNoStallForANodeThatNeverSawTheOrphanedBlocks(t *testing.T) {
 	require.Equal(t, api.SettlementStalled, n.GetSettlement().State)
 }
 
+// Only some nodes apply an orphan that pays the batch, so it must not end a stall for them.
+func TestOrphanedPaymentExcusesNoForkDuringAStall(t *testing.T) {
+	n := newLiveNode(t)
+	n.sealRefunds(1)
+	n.applyEmptyBlocks(4)
+	for _, batch := range n.Chain().State().Payouts().Outstanding() {
+		n.mempool = append(n.mempool, replaytest.IncludeBatch(batch))
+	}
+	n.applyBlock()
+	require.Equal(t, api.SettlementPaying, n.GetSettlement().State)
+	n.producer.Fork(1)
+	for range 3 {
+		n.applyEmptyBlocks(1)
+		require.Equal(t, api.SettlementStalled, n.GetSettlement().State)
+	}
+}
+
 func TestCandidateIsNoMissingSignerAndALocalHaltReportsNoSettlement(t *testing.T) {
 	n := newLiveNode(t)
 	n.sealRefunds(1)
