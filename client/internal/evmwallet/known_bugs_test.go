@@ -24,5 +24,8 @@ func TestExpectedFailureOldCancellationEndsTheReplacedCall(t *testing.T) {
 		return errors.Is(err, ErrReplaced)
 	}
 	require.Equal(t, true, isProvedReplaced(3))
-	require.ExpectedFailure(t, "WALLET-5", !isProvedReplaced(300))
+	for _, blockDepth := range []evmrpc.Quantity{searchBlockCountMax - 1, searchBlockCountMax, 300} {
+		require.Equal(t, true, isProvedReplaced(blockDepth))
+	}
+	require.ExpectedFailure(t, "WALLET-5", !isProvedReplaced(testFinalizedNumber-testFirstStateNumber+1))
 }

@@ -68,28 +68,60 @@ func (c Contract) isExchangeContract(address ledger.Address) bool {
 	return address == c.Network.CustodyAddress || slices.ContainsFunc(c.Network.EVM.Coins, func(coin ledger.EVMCoin) bool { return coin.Token == address })
 }
 
-// findFinalizedTransaction returns the wallet's transaction with nonce. It reads blocks, because an endpoint may lack old state.
+// findFinalizedTransaction returns the wallet's transaction with nonce. It reads the recent blocks first, because an endpoint may
+// lack old state.
 func (w *Wallet) findFinalizedTransaction(ctx context.Context, nonce uint64) (*includedTransaction, error) {
 	finalized, err := w.Endpoint.GetTaggedHeader(ctx, evmrpc.TagFinalized)
 	if err != nil {
 		return nil, err
 	}
-	for depth := range min(finalized.Number, searchBlockCountMax) {
-		var block *struct {
-			Transactions []includedTransaction `json:"transactions"`
-		}
-		if err := w.Endpoint.Call(ctx, &block, "eth_getBlockByNumber", finalized.Number-depth, true); err != nil {
-			return nil, err
-		}
-		if block == nil {
-			return nil, fmt.Errorf("block %d is %w", finalized.Number-depth, evmrpc.ErrNotFound)
-		}
-		for _, candidate := range block.Transactions {
-			if candidate.From == w.Key.Address() && uint64(candidate.Nonce) == nonce {
-				return &candidate, nil
-			}
+	recentCount := min(finalized.Number, searchBlockCountMax)
+	for depth := range recentCount {
+		if found, err := w.findInBlock(ctx, finalized.Number-depth, nonce); found != nil || err != nil {
+			return found, err
 		}
 	}
-	return nil, fmt.Errorf("%w: nonce %d is consumed, but by no transaction of the last %d finalized blocks; look it up in the wallet's history",
+	if number, isKnown := w.searchConsumingBlock(ctx, finalized.Number-recentCount, nonce); isKnown {
+		if found, err := w.findInBlock(ctx, number, nonce); found != nil || err != nil {
+			return found, err
+		}
+	}
+	return nil, fmt.Errorf("%w: nonce %d is consumed, but by no transaction of the last %d finalized blocks; use an endpoint with older state, or look it up in the wallet's history",
 		errUndecided, nonce, searchBlockCountMax)
+}
+
+// searchConsumingBlock returns the first block, up to lastNumber, after which nonce is consumed. isKnown is false if the endpoint
+// lacks a state that the bisection needs.
+func (w *Wallet) searchConsumingBlock(ctx context.Context, lastNumber evmrpc.Quantity, nonce uint64) (number evmrpc.Quantity, isKnown bool) {
+	for number < lastNumber {
+		middle := number + (lastNumber-number)/2
+		switch nextNonce, err := w.getNonce(ctx, fmt.Sprintf("%#x", uint64(middle))); {
+		case err != nil:
+			return 0, false
+		case nextNonce > nonce:
+			lastNumber = middle
+		default:
+			number = middle + 1
+		}
+	}
+	return number, true
+}
+
+// findInBlock returns nil unless the block with number has the wallet's transaction with nonce.
+func (w *Wallet) findInBlock(ctx context.Context, number evmrpc.Quantity, nonce uint64) (*includedTransaction, error) {
+	var block *struct {
+		Transactions []includedTransaction `json:"transactions"`
+	}
+	if err := w.Endpoint.Call(ctx, &block, "eth_getBlockByNumber", number, true); err != nil {
+		return nil, err
+	}
+	if block == nil {
+		return nil, fmt.Errorf("block %d is %w", number, evmrpc.ErrNotFound)
+	}
+	for _, candidate := range block.Transactions {
+		if candidate.From == w.Key.Address() && uint64(candidate.Nonce) == nonce {
+			return &candidate, nil
+		}
+	}
+	return nil, nil
 }

@@ -16,6 +16,8 @@ import (
 const (
 	testFinalizedNumber = 1000
 	testNonce           = 7
+	// The endpoint lacks the state of the blocks below testFirstStateNumber.
+	testFirstStateNumber = 200
 )
 
 // startMockEndpoint serves a chain whose block blockNumber has transactions. Only one with the field logs has a receipt.
@@ -29,7 +31,11 @@ func startMockEndpoint(t *testing.T, blockNumber evmrpc.Quantity, transactions .
 		var result any
 		switch call.Method {
 		case "eth_getTransactionCount":
-			if result = evmrpc.Quantity(testNonce); call.Params[1] == evmrpc.TagFinalized {
+			var number evmrpc.Quantity
+			hasNumber := number.UnmarshalText([]byte(call.Params[1].(string))) == nil
+			if hasNumber && number < testFirstStateNumber {
+				result = "missing trie node"
+			} else if result = evmrpc.Quantity(testNonce); call.Params[1] == evmrpc.TagFinalized || (hasNumber && number >= blockNumber) {
 				result = evmrpc.Quantity(testNonce + 1)
 			}
 		case "eth_getBlockByNumber":
