@@ -39,6 +39,7 @@ The stranger pays the gas of the payments in those calls, and earns their fees. 
 - 64 bytes in each call.
 - If a height omits a batch, as in a congestion, every relay that has it sends a copy. All but one revert, for up to 1.6 million gas each.
   The scenario `signer-rotation` holds batches back for 12 blocks. It wastes 10, 15, 20 and 41 million gas with 7, 10, 13 and 25 nodes, beside 34 million of useful gas. 0.5.0 wasted none with 10 and 25.
+  A later run gave 15.1 and 41.3 million with 10 and 25. Fewer copies need a relay that yields for a second height, which the invariant excludes.
 - During a rolling upgrade, relays of 0.5.0 and later ones ignore each other, so each batch has a second copy. A new deriver beside an old node has no certificate, and nobody waits for it.
   In one upgrade of four operators, 4 batches had 0 reverted calls before it, 4 while half of the processes were new, and 0 afterwards.
 - An operator, or the thief of a batch key, can still delay each batch by one height.

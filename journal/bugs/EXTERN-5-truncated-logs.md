@@ -13,3 +13,12 @@
 **Test:** `TestLaggingBackendMakesAProofUnavailableAndNotInvalid`, `TestListLogsFailsForABackendThatStaysBehind` and `TestProofsAndTheAuditNeedOnlyTheNetworkIDAndAnEndpoint`.
 
 The TypeScript verifier also reads each block's logs by its hash. Its test is the case `logsHeadNumber` in `web/client/test/evm.test.ts`.
+
+**Options for the rest,** all rejected unbuilt. A reply is certain only up to its last log, so the question is what follows that.
+
+| Option | Why not |
+|---|---|
+| Check each later block's bloom filter | One request for each block of a quiet exchange, in place of one for each range. |
+| Add a known log of the range's last block to the filter | The filter for deposits needs one with three topics. A heartbeat's has fewer, and an endpoint need not serve a search of all contracts. |
+| Ask for the head in the same JSON-RPC batch | A proxy may split or refuse a batch. |
+| Compare custody's token balance with the audited sum | It detects a surplus, but minted coins cause one too, and locating it needs old state. |

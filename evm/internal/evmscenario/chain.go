@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const (
@@ -102,7 +104,7 @@ func (c *chain) ExtendChain(ctx context.Context, depth uint64, mode ledgerapi.Fo
 	}
 	ctx, cancel := context.WithTimeout(ctx, derivationTimeout)
 	defer cancel()
-	err := scenario.PollUntil(ctx, func() (bool, error) {
+	err := pollDeriver(ctx, func() (bool, error) {
 		info, err := c.Derivers[0].GetInfo(ctx)
 		return info.Head.Hash == ledger.Hash(c.Chain.Head().Hash()), err
 	})
@@ -112,10 +114,28 @@ func (c *chain) ExtendChain(ctx context.Context, depth uint64, mode ledgerapi.Fo
 	return errors.Join(c.wallets.pruneFinalized(ctx), c.competitor.fillMempool(ctx))
 }
 
+// pollDeriver is scenario.PollUntil for a deriver, which answers 503 while a busy geth is late.
+func pollDeriver(ctx context.Context, check func() (bool, error)) error {
+	return scenario.PollUntil(ctx, func() (bool, error) {
+		isMet, err := check()
+		if refusal, isRefused := errors.AsType[*ledgerhttp.StatusError](err); isRefused && refusal.StatusCode == http.StatusServiceUnavailable {
+			return false, nil
+		}
+		return isMet, err
+	})
+}
+
 // IsBatchPending asks every deriver, because a batch behind the next one is only in the relays of its collectors.
 func (c *chain) IsBatchPending(ctx context.Context, batch *payout.Batch) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, derivationTimeout)
+	defer cancel()
 	for _, deriver := range c.Derivers {
-		if status, err := deriver.GetTransactionStatus(ctx, batch.ID); err != nil || status.State == ledgerapi.StatePending {
+		var status ledgerapi.TransactionStatus
+		err := pollDeriver(ctx, func() (_ bool, err error) {
+			status, err = deriver.GetTransactionStatus(ctx, batch.ID)
+			return true, err
+		})
+		if err != nil || status.State == ledgerapi.StatePending {
 			return err == nil, err
 		}
 	}

@@ -184,10 +184,17 @@ func (s *step) sendNextBatches(ctx context.Context, now time.Time, firstSequence
 		s.mutex.Unlock()
 		if slot.batch == nil {
 			// Nodes take an observed copy for pending, so one that has failed must be forgotten.
-			isCarried, err := s.checkCarriers(ctx, sequence, func(observed carrier) bool { return !observed.isResume }, isFirst && sequence == firstSequence)
-			if !isCarried {
+			carriedCount := 0
+			isExecution := func(observed carrier) bool {
+				if !observed.isResume {
+					carriedCount = max(carriedCount, observed.transferCount)
+				}
+				return !observed.isResume
+			}
+			if isCarried, err := s.checkCarriers(ctx, sequence, isExecution, isFirst && sequence == firstSequence); !isCarried {
 				return 0, err
 			}
+			transferCount += carriedCount
 			continue
 		}
 		transaction := &slot.batch.Transaction

@@ -252,3 +252,16 @@ func TestTurnOfALaterBatchComesWhileAnotherRelayCarriesTheEarlierOne(t *testing.
 	require.Equal(t, 2, f.minePending())
 	f.expectPaid(0, 2)
 }
+
+// CHAIN-33: the second relay knows the first batch only from the EVM mempool.
+func TestAnotherRelaysBatchCountsTowardTheTransfersOfABlock(t *testing.T) {
+	f := newFixture(t)
+	f.expectCode(0, f.sealPayouts(400).Sign(), ledger.SubmitAccepted)
+	f.runTurns(0)
+	f.expectCode(1, f.sealPayouts(400).Sign(), ledger.SubmitAccepted)
+	for paidCount := range uint64(2) {
+		f.runTurns(1)
+		require.Equal(t, 1, f.minePending())
+		f.expectPaid(399, paidCount+1)
+	}
+}

@@ -24,6 +24,8 @@ type carrier struct {
 	fees   wallet.Fees
 	sender common.Address
 	nonce  uint64
+	// transferCount is that of the batch.
+	transferCount int
 	// certifier is the signing key that has certified sender.
 	certifier ledger.PublicKey
 	// nextAuthority is nil unless the call executes a rotation.
@@ -66,6 +68,7 @@ func (r *Relay) ObserveTransaction(observed *types.Transaction) error {
 		return nil
 	}
 	added := carrier{callID: call, anchor: signed.Transaction.Anchor, fees: wallet.GetFees(observed), sender: sender, nonce: observed.Nonce(), certifier: certifier}
+	added.transferCount = signed.Transaction.CountTransfers()
 	return r.readPools(func(view *store.View) {
 		if slot := r.batches.addCarrier(view, added, signed, input); slot != nil && slot.batch != nil {
 			r.batchChange.Send() // This relay may have sent a duplicate.

@@ -77,7 +77,7 @@ var metrics = map[string]metric{
 	metricDeadSignerTransfers: newSumMetric(func(b finalBlock) int { return b.deadSignerTransferCount }),
 	metricRefusedReplayCount:  newSumMetric(func(b finalBlock) int { return b.refusedReplayCount }),
 	metricUnusedSlots: newSumMetric(func(b finalBlock) int {
-		return min(b.WaitingCount, ledger.TransfersPerBlockMax-b.TransferCount)
+		return min(b.WaitingCount, max(0, ledger.TransfersPerBlockMax-b.TransferCount))
 	}),
 	metricRotationCount: newSumMetric(func(b finalBlock) int {
 		if b.IsRotation {

@@ -162,7 +162,7 @@ func (d *delayAnalysis) countUnusedSlots(block *blockSummary) int {
 	if block.WaitingCount == 0 || block.Height <= d.branchTips[block.NextBatch.SealedHeight] {
 		return 0
 	}
-	return ledger.TransfersPerBlockMax - block.TransferCount
+	return max(0, ledger.TransfersPerBlockMax-block.TransferCount) // An EVM chain can pay more.
 }
 
 func (a *Auditor) countStallBlocks() uint64 { return a.genesis.Profile().CountBlocks(stallMsMax) }
