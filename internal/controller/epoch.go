@@ -76,10 +76,10 @@ func (c *Controller) checkSavedHeads(block *ledger.Block) {
 	}
 }
 
-// CheckSkippedHeads halts if proof, a header of the ledger's present branch, replaces a final block of skipped. Those were the
+// HaltForSkippedHeads halts because proof, an ancestor of the chain's final block, replaces the final block of skipped. Those were the
 // node's heads before it loaded a snapshot.
-func (c *Controller) CheckSkippedHeads(skipped resumption.Heads, proof *ledger.Header, signedProof []byte) {
-	if c.state != Halted && skipped.IsLossProvedBy(proof) {
+func (c *Controller) HaltForSkippedHeads(skipped resumption.Heads, proof *ledger.Header, signedProof []byte) {
+	if c.state != Halted {
 		c.haltForLoss(skipped, proof, signedProof)
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/httpclient"
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 const (
@@ -88,36 +87,8 @@ func (r *recovery) fetchSnapshot(ctx context.Context, httpClient *http.Client, i
 	if err != nil {
 		return err
 	}
-	skipped := r.steps.getHeads()
-	r.skipToChain(chain, "a fetched snapshot")
-	r.startTask(func(ctx context.Context) { r.verifySkippedHeads(ctx, skipped) })
+	r.skipToSnapshot(chain)
 	return nil
-}
-
-// verifySkippedHeads repeats the query of checkSkippedHeads, which may have had no answer, until one decides whether the ledger has kept
-// the final block of skipped. Only a header of the newest epoch and producer key halts the node, because any other may be abandoned or forged.
-func (r *recovery) verifySkippedHeads(ctx context.Context, skipped resumption.Heads) {
-	final, found := skipped.FindFinal()
-	if !found || r.genesis.ChainID.IsEVM() {
-		return
-	}
-	for delay := time.Duration(0); wait.Sleep(ctx, delay); delay = backoff.ComputeNext(delay, fetchBackoffInitial, fetchBackoffMax) {
-		signed, err := r.fetchSignedHeader(ctx, final.Height)
-		if errors.Is(err, ledgerapi.ErrPruned) {
-			return
-		} else if err != nil {
-			continue
-		}
-		header, err := ledger.VerifyHeader(signed, r.genesis.ChainID, r.producer)
-		switch handovers, _ := r.producer.GetFinal(); {
-		case err != nil:
-		case header.ComputeHash(r.genesis.ChainID) == final.Hash:
-			return
-		case header.GetEpoch() >= r.steps.follower.GetHeights().Epoch && header.Handovers.StartsWith(handovers):
-			r.steps.runStep(func() { r.steps.controller.CheckSkippedHeads(skipped, &header, signed) })
-			return
-		}
-	}
 }
 
 // fetchSignedHeader returns the ledger's encoded header at height, which it does not verify.

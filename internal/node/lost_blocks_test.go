@@ -337,7 +337,7 @@ func startResumedNetwork(t *testing.T) *testNetwork {
 }
 
 // skipSavedHeads starts n's second node with only heads and a stalled replay, and returns once it has fetched the snapshot.
-// serveHeads answers its queries for the ledger's heads.
+// serveHeads answers its queries for the ledger's heads and headers.
 func (n *testNetwork) skipSavedHeads(heads ledgerapi.SignedHeads, serveHeads http.HandlerFunc) *testNode {
 	t, source, node := n.t, n.nodes[0], n.nodes[1]
 	node.stop()
@@ -349,7 +349,7 @@ func (n *testNetwork) skipSavedHeads(heads ledgerapi.SignedHeads, serveHeads htt
 			return
 		}
 		forwardRequest(writer, request, n.ledger.URL)
-	}})}
+	}, "/v1/headers": serveHeads})}
 	node.environment = &followerEnvironment{DefaultEnvironment{}, func(config *ledgerclient.FollowerConfig) {
 		config.HandleReport = func(delivery.Report) {} // Blocks that no source stores prove no epoch.
 		config.HandleBlock = func(ctx context.Context, _ *replay.VerifiedBlock, _ uint64) error {
@@ -386,6 +386,43 @@ func TestNodeHaltsOnceTheLedgerShowsThatItsSnapshotHasSkippedALostBlock(t *testi
 	}))
 	node.waitForResponse("/v1/status", `"state":"halted"`)
 	require.Equal(t, lost.Headers, node.getStatus().Halt.Headers[:len(lost.Headers)])
+}
+
+func TestNodeComparesSkippedHeadsAfterARestartWhateverTheEpochs(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isLost bool
+		height uint64
+	}{"kept": {false, 5}, "replaced in a later epoch": {true, 30}, "replaced in the same epoch": {true, 5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startResumedNetwork(t)
+			skipped := require.Value(network.ledger.Client.GetHeads(t.Context(), test.height))
+			if test.isLost {
+				skipped = network.signLostHeads(test.height)
+			}
+			node := network.skipSavedHeads(skipped, http.NotFound)
+			countSkippedFiles := func() int {
+				return len(require.Value(filepath.Glob(filepath.Join(node.config.DataDirectory, "ledger-heads.skipped-*"))))
+			}
+			waittest.WaitUntil(t, "the node has the snapshot's state", func() bool { return node.getStatus().Height > test.height })
+			node.stop()
+			require.Equal(t, 1, countSkippedFiles())
+			// The first block after the snapshot replaces the saved heads.
+			for _, name := range []string{"ledger-heads.json", "ledger-heads.slots"} {
+				require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, name)))
+			}
+			node.config.Ledger.URLs, node.environment = []string{network.ledger.URL}, DefaultEnvironment{}
+			node.start()
+			if test.isLost {
+				node.waitForResponse("/v1/status", `"state":"halted"`)
+				require.Equal(t, skipped.Headers, node.getStatus().Halt.Headers[:len(skipped.Headers)])
+			} else {
+				waittest.WaitUntil(t, "the node has deleted the skipped heads", func() bool { return countSkippedFiles() == 0 })
+				network.waitForAgreement(node)
+			}
+		})
+	}
 }
 
 func TestSnapshotOfALaterEpochIsLoadedWithoutTheLedgersAnswerOnceTheReplayStalls(t *testing.T) {

@@ -168,6 +168,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.steps.follower.Run)
 	n.startTask(func(ctx context.Context) { n.steps.transport.Run(ctx, peerListener) })
 	n.startTask(n.checkpoints.snapshots.Run)
+	n.recovery.loadSkippedHeads()
 	n.startTask(n.recovery.fetchSnapshots)
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server) })
 	n.startTask(n.prices.pollURL)

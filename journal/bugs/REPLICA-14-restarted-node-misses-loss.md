@@ -30,4 +30,12 @@ Before that fix it would have waited, and its replay would have halted it.
 **Fourth fix:** After a snapshot, the node keeps the skipped heads in memory and repeats the query. It halts only for a verified header of the newest epoch and producer key,
 which neither an abandoned mirror nor a retired key can supply. `TestNodeHaltsOnceTheLedgerShowsThatItsSnapshotHasSkippedALostBlock` shows it.
 
-**What remains:** Until the answer, the node follows the new branch. Another restart, pruning, a reused epoch or a further resume hides the loss.
+**Fifth fix:** Another restart, a new mirror without the old headers, a reused epoch or a further resume hid the loss, and an abandoned mirror could confirm the lost block.
+The node now saves the skipped heads in a file of their own, and follows the parent hashes from its own final block down to their height. That needs no trust in an epoch, a key or an endpoint.
+It skips the walk if it knows of no later epoch and the endpoint's header matches.
+
+**Its cost:** One synced file for each fetched snapshot. After a resume, the headers of the skipped blocks, once.
+
+**Its test:** `TestNodeComparesSkippedHeadsAfterARestartWhateverTheEpochs`. The proxy of the fourth fix's test now also withholds `/v1/headers`.
+
+**What remains:** Until an endpoint answers, the node follows the new branch. Waiting was the second fix's regression. With a reused epoch, a mirror of the lost branch satisfies the shortcut.

@@ -40,6 +40,8 @@ type Client interface {
 	ListHolds(ctx context.Context) ([]Hold, error)
 	// GetHeads returns the signed headers that end at height, or at the head if that is lower.
 	GetHeads(ctx context.Context, height uint64) (SignedHeads, error)
+	// ListHeaders returns the signed headers of count final blocks from firstHeight on, also of pruned ones.
+	ListHeaders(ctx context.Context, firstHeight uint64, count int) ([][]byte, error)
 	// GetResumeStatus returns the proposal for which the ledger awaits reports, if there is one.
 	GetResumeStatus(ctx context.Context) (ResumeStatus, error)
 	// SendReport answers a proposal.
