@@ -8,7 +8,10 @@
 
 **Fix:** The watermark also records the adopted end. `Recovery.Last` stays, because it states which log the waivers apply to.
 
-**Cost:** A kill between the copy and that write still needs the command again.
+**Second fix:** A kill between the copy and that write still needed the command again. The watermark now gets the source's end before the copy, and a start keeps the recovery
+for any log between the two ends. The waivers still apply only to the recovered log. `TestRecoveryOutlastsACrashAtEachWriteOfTheCopyOfANewerLog` shows it.
+
+**Cost:** One more write of the watermark for each attempt to copy.
 
 **Test:** `TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog`.
 

@@ -142,8 +142,11 @@ func (s *Storage) resumeLedger(ctx context.Context, remote Remote, answers surve
 	newest := selectNewest(answers.statuses)
 	if own.Last != newest[0].Last {
 		s.proposals.withdrawProposal()
+		if err := s.saveAdoptedLast(newest[0].Last); err != nil {
+			return err
+		}
 		adoptionErr := s.adoptLog(ctx, remote, newest[0])
-		return cmp.Or(s.saveAdoptedLast(), adoptionErr)
+		return cmp.Or(s.saveAdoptedLast(s.GetStatus().Last), adoptionErr) // The source may have had more than its answer named.
 	}
 	quorums := answers.listQuorums()
 	candidates := slices.DeleteFunc(newest, func(status Status) bool { return status.Nonce == 0 || !quorums.includesVoter(status) })
@@ -253,9 +256,8 @@ func (s *Storage) adoptLog(ctx context.Context, remote Remote, newest Status) er
 	return wrapNotJoined(s.unconfirmedCause, fmt.Errorf("it copies the newer log of replica %d", newest.Index))
 }
 
-// saveAdoptedLast keeps a Recovery valid through a restart of the process, after adoptLog has changed the log.
-func (s *Storage) saveAdoptedLast() error {
-	last := s.GetStatus().Last
+// saveAdoptedLast keeps a Recovery valid through a restart of the process, while adoptLog moves the log's end up to last.
+func (s *Storage) saveAdoptedLast(last store.Position) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.watermark.Recovery == (Recovery{}) {

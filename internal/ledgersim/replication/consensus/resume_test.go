@@ -600,6 +600,27 @@ func TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog(t *testing.T) {
 	c.expectFinalBlock(final)
 }
 
+func TestRecoveryOutlastsACrashAtEachWriteOfTheCopyOfANewerLog(t *testing.T) {
+	for writeCount := 1; writeCount <= 6; writeCount++ {
+		t.Run(fmt.Sprint("write ", writeCount), func(t *testing.T) {
+			c := newSignedCluster(t, 3)
+			c.restoreBackups(c.replicas[1])
+			c.cutAllPower()
+			head, recovered := c.head, c.replicas[:2]
+			c.setReachableSigners(0)
+			c.recoverReplicas(consensus.Waivers{}, recovered...)
+			c.startReplicas(recovered...)
+			recovered[1].writesUntilCrash = writeCount
+			require.Equal(t, true, c.runUntil(stallMs, func() bool { return recovered[1].process == nil }))
+			c.startReplicas(recovered[1])
+			c.setReachableSigners(signerCount)
+			c.runFor(2 * stallMs)
+			require.Equal(t, true, c.head.Height > head.Height)
+			c.expectFinalBlock(head.getFinal())
+		})
+	}
+}
+
 func TestRecoveryOutlastsARestartJustAsTheProposalPasses(t *testing.T) {
 	for name, restartedIndex := range map[string]int{"proposer": 0, "other member": 1} {
 		t.Run(name, func(t *testing.T) {

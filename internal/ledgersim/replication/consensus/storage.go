@@ -121,7 +121,7 @@ func OpenStorage(config Config) (s *Storage, err error) {
 		return nil, err
 	}
 	last := s.GetStatus().Last
-	if adopted := s.watermark.AdoptedLast; s.watermark.Recovery.Last != last && (adopted != last || adopted == store.Position{}) {
+	if recovered := s.watermark.Recovery.Last; last != recovered && (last.Compare(recovered) < 0 || last.Compare(s.watermark.AdoptedLast) > 0) {
 		s.watermark.Recovery, s.watermark.AdoptedLast = Recovery{}, store.Position{} // The operator decided about another directory.
 	}
 	isNewLedger := config.IsFirstStart && s.watermark == (Watermark{})

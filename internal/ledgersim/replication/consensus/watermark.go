@@ -19,7 +19,7 @@ type Watermark struct {
 	Committed    store.Position `json:"committed"`
 	Incarnations Incarnations   `json:"incarnations"`
 	Recovery     Recovery       `json:"recovery,omitzero"`
-	// AdoptedLast is the end of the newer log that the replica has copied since Recovery. The waivers do not apply to that log.
+	// AdoptedLast is the end of the newer log that the replica has begun to copy since Recovery. The waivers do not apply to that log.
 	AdoptedLast store.Position `json:"adopted_last,omitzero"`
 	// AwaitsHeads is set by release 5461ec3 while no node has confirmed its disks.
 	AwaitsHeads bool `json:"awaits_heads,omitempty"`
