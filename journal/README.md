@@ -155,9 +155,10 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [late-refunds.md](late-refunds.md): refunding deposits after a closing without delaying the bonds
 - [listing.md](listing.md): a catalog that only grows, and a part of the limit for each listed market
 - [restore-sources.md](restore-sources.md): one reader for restore, verify and backup, in which no index decides
+- [seeded-procedures.md](seeded-procedures.md): random histories, damaged copies and the runbook, and the bugs that they find
 - [call-order.md](call-order.md): a cancel fails the earlier calls that are still reading, and a ladder waits for them
 - [review-restore-and-launch.md](review-restore-and-launch.md): an independent test of the fixes of restores, archives and launches
-- [ledger-custody-succession.md](ledger-custody-succession.md): one custody account at a time, and why the ledger must trust the spare key or its operator
+- [ledger-custody-succession.md](ledger-custody-succession.md): one custody account at a time, and why only the ledger's operator can replace a running one
 - [review-replicas.md](review-replicas.md): an independent test of the fixes of replicas, resuming, handovers and saved heads
 - [review-evm-relay.md](review-evm-relay.md): an independent test of the fixes for EVM chains
 - [review-custody-succession.md](review-custody-succession.md): an independent test of the custody succession, and of the fixes that two reviews made

@@ -7,5 +7,5 @@
 - **Undone:** The first fix also skipped the rest of a block in which the log's own chunks end before stale ones. That hid real damage ([CALL-72](CALL-72-zeroed-sector-only-warns.md)), which is worse than a refusal that loses nothing.
   So an imitation in that block still causes the refusal, and the tester's script can show the bug.
 - **Final fix:** A record of the height has replaced the scan ([TOOL-33](TOOL-33-restore-ignores-emptied-backup.md)), so no transaction's bytes are interpreted.
-  The scan and this bug remain for a directory that an earlier release has written last.
-- **Test:** `TestRestoreWarnsOnlyForASourceWithoutARecordedHeight` restores a log without a trailer.
+  For a directory that an earlier release has written last, every kill now needs `--last-height`, whatever the transactions hold.
+- **Test:** `TestRestoreOfAKilledMirrorNeedsALastHeightOnlyWithoutARecordedHeight` restores a log without a trailer.

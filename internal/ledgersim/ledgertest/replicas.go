@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -20,6 +22,9 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/wait"
 	"github.com/kaldera-market/kaldera/internal/util/wait/waittest"
 	"github.com/kaldera-market/kaldera/keyfile"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
 const machinesMax = 8
@@ -78,6 +83,26 @@ func (s *ReplicaSet) AddMachine(sourceIndex int) (index int) {
 	s.WatermarkDirectories = append(s.WatermarkDirectories, fileiotest.NewMemoryDirectory(s.t))
 	s.ReplaceDisk(index)
 	return index
+}
+
+// MoveReplica replaces the replica at oldIndex by one on a new machine. The result connects its announced URL to its latest server.
+func (s *ReplicaSet) MoveReplica(oldIndex int, producerKey *ledger.PrivateKey) (connectURL func()) {
+	newIndex := s.AddMachine(oldIndex)
+	var handler atomic.Pointer[http.Handler]
+	handler.Store(new(http.NotFoundHandler()))
+	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { (*handler.Load()).ServeHTTP(writer, request) }))
+	s.t.Cleanup(front.Close)
+	change := ledgerapi.ReplicaChange{Add: s.GetAddress(newIndex), URL: front.URL, Remove: s.GetAddress(oldIndex)}
+	oldClient, result := require.Value(ledgerhttp.NewFailoverClient(s.Servers[oldIndex].URL, front.URL)), make(chan error)
+	go func() {
+		_, err := oldClient.ChangeReplicas(s.t.Context(), ChainID, producerKey, change, func(string) {})
+		result <- err
+	}()
+	s.Start(newIndex)
+	connectURL = func() { handler.Store(new(s.Servers[newIndex].Handler())) }
+	connectURL()
+	require.NoError(s.t, <-result)
+	return connectURL
 }
 
 // GetAddress returns the address at which the replica at index accepts the others.

@@ -58,6 +58,8 @@ func Backup(ctx context.Context, directory, target string, client *ledgerhttp.Cl
 	if err != nil {
 		return head, err
 	}
+	// A retirement renames this file to the other, so this order misses neither key.
+	nextKey, nextKeyErr := keyfile.Load(filepath.Join(directory, datadir.NextKeyFileName))
 	producerKey, err := keyfile.Load(filepath.Join(directory, datadir.ProducerKeyFileName))
 	if err != nil {
 		return head, err
@@ -78,6 +80,10 @@ func Backup(ctx context.Context, directory, target string, client *ledgerhttp.Cl
 		}
 		var headKey ledger.PublicKey
 		err = client.DownloadChain(ctx, manifest.Genesis.ChainID, producerKey, copied.Chain.Import)
+		if refusal, found := errors.AsType[*ledgerhttp.StatusError](err); found && refusal.StatusCode == http.StatusForbidden && nextKeyErr == nil {
+			// nextKey signs the head from the handover's block on, before the replica retires producerKey.
+			err = client.DownloadChain(ctx, manifest.Genesis.ChainID, nextKey, copied.Chain.Import)
+		}
 		if err == nil {
 			err = cmp.Or(copied.Chain.Flush(), copyRegularFiles(directory, partial))
 		}

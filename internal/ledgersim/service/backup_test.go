@@ -31,3 +31,12 @@ func TestBackupThatOverlapsAHandoverHoldsBothKeys(t *testing.T) {
 	require.Equal(t, producer.PublicKey(), require.Value(keyfile.Load(filepath.Join(target, datadir.ProducerKeyFileName))).PublicKey())
 	require.Equal(t, nextProducerKey.PublicKey(), require.Value(keyfile.Load(filepath.Join(target, datadir.NextKeyFileName))).PublicKey())
 }
+
+func TestBackupSucceedsWhileAHandoverIsNotFinal(t *testing.T) {
+	f := servicetest.NewFixture(t, 2, service.Config{IsManual: true})
+	f.ProduceBlocks(3)
+	saveNextKey(t, f.Directory)
+	head, target := require.Value(handOverKey(f, ledgertest.NewProducerKey(), f.Keys[0])), filepath.Join(t.TempDir(), "backup")
+	require.Equal(t, head, require.Value(service.Backup(t.Context(), f.Directory, target, f.Client)))
+	require.Equal(t, nextProducerKey.PublicKey(), require.Value(keyfile.Load(filepath.Join(target, datadir.NextKeyFileName))).PublicKey())
+}

@@ -19,17 +19,6 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
-func TestExpectedFailureRestoreFailsForTheTruncatedLogOfAnEarlierRelease(t *testing.T) {
-	c := newCopiedLedger(t)
-	c.ProduceBlocks(6)
-	store, head := c.createArchive(""), c.ProduceBlocks(60)
-	options := service.RestoreOptions{MirrorDirectory: c.createMirror()}
-	require.NoError(t, os.Remove(getHeightPath(options.MirrorDirectory)))
-	damageFiles(t, findNewestLog(options.MirrorDirectory), truncateToHalf)
-	restored, err := restoreLedger(t, options, store)
-	require.ExpectedFailure(t, "TOOL-33", err == nil && restored.Height < ledger.ComputeFinalHeight(head.Height))
-}
-
 func TestExpectedFailureHolderOfBothProducerKeysNeedsApprovalsForAHandover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSignedLedger(t)

@@ -3,11 +3,9 @@ package service_test
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
@@ -28,24 +26,8 @@ func (f *replicaFixture) changeReplicas(key *ledger.PrivateKey, change ledgerapi
 	return require.Value(ledgerhttp.NewFailoverClient(urls...)).ChangeReplicas(f.T.Context(), ledgertest.ChainID, key, change, func(string) {})
 }
 
-// moveReplica replaces the replica at oldIndex by a new one. The result connects its announced URL to its latest server.
 func (f *replicaFixture) moveReplica(oldIndex int) (connectURL func()) {
-	newIndex := f.AddMachine(oldIndex)
-	var handler atomic.Pointer[http.Handler]
-	handler.Store(new(http.NotFoundHandler()))
-	front := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { (*handler.Load()).ServeHTTP(writer, request) }))
-	f.T.Cleanup(front.Close)
-	change := ledgerapi.ReplicaChange{Add: f.GetAddress(newIndex), URL: front.URL, Remove: f.GetAddress(oldIndex)}
-	oldClient, result := require.Value(ledgerhttp.NewFailoverClient(f.Servers[oldIndex].URL, front.URL)), make(chan error)
-	go func() {
-		_, err := oldClient.ChangeReplicas(f.T.Context(), ledgertest.ChainID, ledgertest.NewProducerKey(), change, func(string) {})
-		result <- err
-	}()
-	f.Start(newIndex)
-	connectURL = func() { handler.Store(new(f.Servers[newIndex].Handler())) }
-	connectURL()
-	require.NoError(f.T, <-result)
-	return connectURL
+	return f.MoveReplica(oldIndex, ledgertest.NewProducerKey())
 }
 
 func TestAllReplicasMoveAndAMirrorFollowsThemAlsoAfterARestart(t *testing.T) {

@@ -86,7 +86,7 @@ func TestRestoreNeedsALastHeightIfTheRecordedHeightIsDamaged(t *testing.T) {
 	require.Equal(t, head, require.Value(restoreLedger(t, options)))
 }
 
-func TestRestoreWarnsOnlyForASourceWithoutARecordedHeight(t *testing.T) {
+func TestRestoreOfAKilledMirrorNeedsALastHeightOnlyWithoutARecordedHeight(t *testing.T) {
 	c := newCopiedLedger(t)
 	head := c.ProduceBlocks(20)
 	var output strings.Builder
@@ -96,10 +96,25 @@ func TestRestoreWarnsOnlyForASourceWithoutARecordedHeight(t *testing.T) {
 	require.Equal(t, head, require.Value(restoreLedger(t, options)))
 	require.Equal(t, "", output.String())
 	require.NoError(t, os.Remove(getHeightPath(options.MirrorDirectory)))
+	_, err := restoreLedger(t, options)
+	require.ErrorContains(t, err, "--last-height 20")
+	options.LastHeight = &head.Height
 	require.Equal(t, head, require.Value(restoreLedger(t, options)))
 	if expected := "last_height=20 restored_height=20"; !strings.Contains(output.String(), expected) {
 		t.Errorf("the output is %q, expected %q", output.String(), expected)
 	}
+}
+
+func TestRestoreFailsForTheTruncatedLogOfAnEarlierRelease(t *testing.T) {
+	c := newCopiedLedger(t)
+	c.ProduceBlocks(6)
+	archived := c.createArchive("")
+	c.ProduceBlocks(60)
+	options := service.RestoreOptions{MirrorDirectory: c.createMirror()}
+	require.NoError(t, os.Remove(getHeightPath(options.MirrorDirectory)))
+	damageFiles(t, findNewestLog(options.MirrorDirectory), truncateToHalf)
+	_, err := restoreLedger(t, options, archived)
+	require.ErrorContains(t, err, "--last-height")
 }
 
 func TestRestoreFailsForADamagedRecordThatAnEarlierReleaseHasWritten(t *testing.T) {

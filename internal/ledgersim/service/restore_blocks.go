@@ -82,8 +82,9 @@ func loadRecordedEnd(directory string) (end recordedEnd) {
 	if end.height, end.isCurrent, end.err = store.LoadRecordedHeight(vfs.Default, directory); end.err != nil || end.isCurrent {
 		return end
 	}
-	if tail, err := store.InspectLogTail(vfs.Default, directory); err != nil || tail == store.LogTailDamaged {
-		end.err = errors.Join(errors.New("its log is damaged after its last readable block"), err)
+	if isComplete, err := store.IsLogComplete(vfs.Default, directory); !isComplete {
+		end.err = errors.Join(errors.New("its writer was killed or its log is damaged after its last readable block, and it has no current "+
+			store.HeightFileName+" file that could tell which"), err)
 	}
 	return end
 }

@@ -238,6 +238,28 @@ func TestRestoreTakesTheOlderBlocksFromAnArchiveOfAnAbandonedBranch(t *testing.T
 	require.Equal(t, head, require.Value(restoreLedger(t, options, abandoned)))
 }
 
+func TestRestoreUsesTheBlocksOfADirectoryWithADamagedDescription(t *testing.T) {
+	c := newCopiedLedger(t)
+	c.ProduceBlocks(6)
+	store, head := c.createArchive(""), c.ProduceBlocks(6)
+	mirror, backup := c.createMirror(), c.createBackup()
+	for name, test := range map[string]struct {
+		pattern string
+		damage  func([]byte) []byte
+	}{
+		"truncated manifest": {datadir.ManifestFileName, truncateToHalf},
+		"deleted manifest":   {datadir.ManifestFileName, nil},
+		"invalid options":    {"chain/OPTIONS-*", func(content []byte) []byte { return append(content, "invalid"...) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, options := range []service.RestoreOptions{{MirrorDirectory: copyDirectory(t, mirror)}, {BackupDirectory: copyDirectory(t, backup)}} {
+				damageFiles(t, filepath.Join(options.MirrorDirectory+options.BackupDirectory, test.pattern), test.damage)
+				require.Equal(t, head, require.Value(restoreLedger(t, options, store)))
+			}
+		})
+	}
+}
+
 func TestRestoreTakesNoDamagedBackupForAShortOne(t *testing.T) {
 	c := newCopiedLedger(t)
 	c.ProduceBlocks(6)

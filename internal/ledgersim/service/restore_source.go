@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -38,9 +39,14 @@ type restoreSource struct {
 // sourceDirectory is a locked directory whose chain is read-only.
 type sourceDirectory struct {
 	*datadir.Directory
-	details ledgerapi.Details
-	end     recordedEnd
+	// details is zero after manifestErr. The directory then supplies only what block 0 and the signatures verify.
+	details     ledgerapi.Details
+	manifestErr error
+	end         recordedEnd
 }
+
+// isDescribed reports whether d, which may be nil, has an intact manifest.
+func (d *sourceDirectory) isDescribed() bool { return d != nil && d.manifestErr == nil }
 
 func (d *sourceDirectory) hasAttachment() bool { return d.details.HasAttachment }
 
@@ -53,10 +59,16 @@ func openSource(ctx context.Context, options RestoreOptions) (*restoreSource, er
 	if err := s.openDirectories(); err != nil {
 		return s, err
 	}
-	if s.mirror != nil {
+	var failures error
+	for _, directory := range s.listDirectories() {
+		if directory.manifestErr != nil {
+			s.reportDamage(directory.manifestErr)
+			failures = errors.Join(failures, directory.manifestErr)
+		}
+	}
+	if s.mirror.isDescribed() {
 		return s, s.readFirstBlock(ctx, s.mirror.details.ChainID, s.mirror.details.ProducerKey)
 	}
-	var failures error
 	for _, source := range options.Archives {
 		description, err := archive.LoadDescription(ctx, source)
 		if err == nil {
@@ -67,7 +79,7 @@ func openSource(ctx context.Context, options RestoreOptions) (*restoreSource, er
 		}
 		failures = errors.Join(failures, err)
 	}
-	if s.backup != nil && s.readFirstBlock(ctx, s.backup.details.ChainID, s.backup.details.ProducerKey) == nil {
+	if s.backup.isDescribed() && s.readFirstBlock(ctx, s.backup.details.ChainID, s.backup.details.ProducerKey) == nil {
 		s.reportDamage(failures)
 		return s, nil
 	}
@@ -95,12 +107,17 @@ func openSourceDirectory(path string, isMirror bool) (*sourceDirectory, error) {
 	if path == "" {
 		return nil, nil
 	}
+	manifest, manifestErr := datadir.LoadManifest(path, isMirror)
 	if !datadir.IsInitialized(path) {
-		return nil, fmt.Errorf("cannot restore from %s, which has no %s", path, datadir.ManifestFileName)
+		manifestErr = fmt.Errorf("cannot restore from %s, which has no %s", path, datadir.ManifestFileName)
+		if _, err := os.Stat(filepath.Join(path, datadir.ChainDirectoryName)); err != nil {
+			return nil, manifestErr
+		}
+	} else if manifestErr != nil && !errors.Is(manifestErr, datadir.ErrDamagedManifest) {
+		return nil, manifestErr
 	}
-	manifest, err := datadir.LoadManifest(path, isMirror)
-	if err != nil {
-		return nil, err
+	if manifestErr != nil {
+		manifest = datadir.Manifest{}
 	}
 	opened, err := datadir.Lock(path)
 	if err != nil {
@@ -109,7 +126,7 @@ func openSourceDirectory(path string, isMirror bool) (*sourceDirectory, error) {
 	if opened.Chain, err = store.OpenReadOnlyChain(vfs.Default, opened.JoinPath(datadir.ChainDirectoryName)); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
-	return &sourceDirectory{opened, manifest.Genesis, loadRecordedEnd(opened.JoinPath(datadir.ChainDirectoryName))}, nil
+	return &sourceDirectory{opened, manifest.Genesis, manifestErr, loadRecordedEnd(opened.JoinPath(datadir.ChainDirectoryName))}, nil
 }
 
 // readFirstBlock starts s.blocks as the chain with the given identity.
@@ -183,10 +200,10 @@ func (s *restoreSource) loadConstantFiles(ctx context.Context, files *InitOption
 		})
 	}
 	if backup := s.backup; backup != nil {
-		if backup.details.Head.Hash != s.first.Hash {
+		if backup.isDescribed() && backup.details.Head.Hash != s.first.Hash {
 			return nil, errors.New("the backup and the blocks belong to different ledgers")
 		}
-		if backup.details.HasFaucet {
+		if backup.details.HasFaucet || (!backup.isDescribed() && backup.HasEntry(datadir.FaucetKeyFileName)) {
 			if files.FaucetKey, err = keyfile.Load(backup.JoinPath(datadir.FaucetKeyFileName)); err != nil {
 				return nil, err
 			}
@@ -210,10 +227,11 @@ func (s *restoreSource) loadConstantFiles(ctx context.Context, files *InitOption
 			})
 		}
 	}
-	if directories := s.listDirectories(); len(directories) > 0 && !slices.ContainsFunc(directories, (*sourceDirectory).hasAttachment) {
+	if directories := s.listDirectories(); slices.ContainsFunc(directories, (*sourceDirectory).isDescribed) &&
+		!slices.ContainsFunc(directories, (*sourceDirectory).hasAttachment) {
 		attachmentLoaders = append(attachmentLoaders, func() ([]byte, error) { return nil, nil }) // The manifests show that the ledger has none.
 	}
-	if s.backup != nil { // It comes last, because it may have to derive the state.
+	if s.backup.isDescribed() { // It comes last, because it may have to derive the state.
 		stateLoaders = append(stateLoaders, func() ([]byte, error) { return s.backup.LoadOrDeriveGenesisState(ctx, s.backup.details) })
 	}
 	if encodedState, err = s.loadIntactCopy(stateLoaders); err == nil {

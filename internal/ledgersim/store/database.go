@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -42,9 +43,19 @@ func openDatabase(fileSystem vfs.FS, directory string, onCorruption func(error))
 	return openWithOptions(directory, newOptions(fileSystem, onCorruption))
 }
 
+// optionsHidingFileSystem lists no OPTIONS file. Pebble refuses a database with a damaged one, although it needs none.
+type optionsHidingFileSystem struct{ vfs.FS }
+
+func (f optionsHidingFileSystem) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }), err
+}
+
+func (f optionsHidingFileSystem) Unwrap() vfs.FS { return f.FS }
+
 // openReadOnlyDatabase returns a database whose reads of corrupt data return an error.
 func openReadOnlyDatabase(fileSystem vfs.FS, directory string) (*pebble.DB, error) {
-	options := newOptions(fileSystem, func(error) {})
+	options := newOptions(optionsHidingFileSystem{fileSystem}, func(error) {})
 	options.ReadOnly = true
 	return openWithOptions(directory, options)
 }

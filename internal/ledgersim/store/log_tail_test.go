@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -21,7 +22,7 @@ func flipBit(content []byte, offset int) []byte {
 	return content
 }
 
-func TestInspectLogTailTellsDamageFromAnInterruptedWrite(t *testing.T) {
+func TestOnlyAClosedLogWithoutDamageIsComplete(t *testing.T) {
 	for index, valueBytes := range []int{100, 100, 40_000, 40_000} {
 		directory, value := t.TempDir(), make([]byte, valueBytes)
 		require.Value(rand.NewChaCha8([32]byte{}).Read(value))
@@ -40,25 +41,25 @@ func TestInspectLogTailTellsDamageFromAnInterruptedWrite(t *testing.T) {
 		inLastRecord := len(killed) - 50
 		for name, test := range map[string]struct {
 			content  []byte
-			expected LogTail
+			expected bool
 		}{
-			"closed":                       {closed, LogTailClosed},
-			"killed":                       {killed, LogTailUnclosed},
-			"torn":                         {killed[:inLastRecord], LogTailUnclosed},
-			"torn before zeros":            {slices.Concat(killed[:inLastRecord], make([]byte, 100_000)), LogTailUnclosed},
-			"killed, last record damaged":  {flipBit(killed, inLastRecord), LogTailUnclosed},
-			"killed, third record damaged": {flipBit(killed, len(killed)*5/8), LogTailDamaged},
-			"closed, last record damaged":  {flipBit(closed, inLastRecord), LogTailDamaged},
+			"closed":                       {closed, true},
+			"killed":                       {killed, false},
+			"torn":                         {killed[:inLastRecord], false},
+			"torn before zeros":            {slices.Concat(killed[:inLastRecord], make([]byte, 100_000)), false},
+			"killed, last record damaged":  {flipBit(killed, inLastRecord), false},
+			"killed, third record damaged": {flipBit(killed, len(killed)*5/8), false},
+			"closed, last record damaged":  {flipBit(closed, inLastRecord), false},
 		} {
 			require.NoError(t, os.WriteFile(path, test.content, 0o600))
-			if actual, err := InspectLogTail(vfs.Default, directory); actual != test.expected || err != nil {
-				t.Errorf("log %d, %s: the state is %d with error %v, expected %d", index, name, actual, err, test.expected)
+			if actual, err := IsLogComplete(vfs.Default, directory); actual != test.expected || err != nil {
+				t.Errorf("log %d, %s: the result is %t with error %v, expected %t", index, name, actual, err, test.expected)
 			}
 		}
 	}
 }
 
-func TestStaleRecordsOfAReusedLogAreNoDamage(t *testing.T) {
+func TestReusedLogOfAnOpenDatabaseIsNotComplete(t *testing.T) {
 	directory := t.TempDir()
 	database := require.Value(openDatabase(vfs.Default, directory, nil))
 	defer func() { require.NoError(t, database.Close()) }()
@@ -66,7 +67,7 @@ func TestStaleRecordsOfAReusedLogAreNoDamage(t *testing.T) {
 		for key := range recordCount {
 			require.NoError(t, database.Set([]byte{key}, make([]byte, 1000), pebble.Sync))
 		}
-		require.Equal(t, LogTailUnclosed, require.Value(InspectLogTail(vfs.Default, directory)))
+		require.Equal(t, false, require.Value(IsLogComplete(vfs.Default, directory)))
 		require.NoError(t, database.Flush())
 	}
 }
@@ -95,24 +96,27 @@ func TestImitatedTrailersInAReusedLogHideNoDamage(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		content  []byte
-		expected LogTail
+		expected bool
 	}{
-		"closed":                        {closed, LogTailClosed},
-		"closed, first header zeroed":   {slices.Concat(make([]byte, 512), closed[512:]), LogTailDamaged},
-		"killed, second record damaged": {flipBit(killed, len(value)*3/2), LogTailDamaged},
-		"closed, last record damaged":   {flipBit(closed, len(value)*5/2), LogTailDamaged},
+		"closed":                        {closed, true},
+		"closed, first header zeroed":   {slices.Concat(make([]byte, 512), closed[512:]), false},
+		"killed, second record damaged": {flipBit(killed, len(value)*3/2), false},
+		"closed, last record damaged":   {flipBit(closed, len(value)*5/2), false},
 	} {
 		require.NoError(t, os.WriteFile(path, test.content, 0o600))
-		if actual, err := InspectLogTail(vfs.Default, directory); actual != test.expected || err != nil {
-			t.Errorf("%s: the state is %d with error %v, expected %d", name, actual, err, test.expected)
+		if actual, err := IsLogComplete(vfs.Default, directory); actual != test.expected || err != nil {
+			t.Errorf("%s: the result is %t with error %v, expected %t", name, actual, err, test.expected)
 		}
 	}
 }
 
-func TestExpectedFailureImitatedTrailerInATornChunkIsNoDamage(t *testing.T) {
-	const logNumber = 7
-	header := binary.LittleEndian.AppendUint32([]byte{chunkLengthOffset: 100, chunkTypeOffset: 5}, logNumber)
-	torn := binary.LittleEndian.AppendUint32(append(header, 0, 0, 0, 0, 0, 0, chunkTypeTrailer), logNumber+1)
-	hasTrailer, _ := scanUnreadChunks(torn, 0, logNumber)
-	require.ExpectedFailure(t, "TOOL-50", hasTrailer)
+func TestFlushedLogDoesNotReplaceADeletedOne(t *testing.T) {
+	directory := t.TempDir()
+	database := require.Value(openDatabase(vfs.Default, directory, nil))
+	require.NoError(t, errors.Join(database.Set([]byte{0}, nil, pebble.Sync), database.Flush(), database.Set([]byte{1}, nil, pebble.Sync), database.Close()))
+	require.Equal(t, true, require.Value(IsLogComplete(vfs.Default, directory)))
+	paths := require.Value(filepath.Glob(filepath.Join(directory, "*.log")))
+	require.Equal(t, 2, len(paths))
+	require.NoError(t, os.Remove(slices.Max(paths)))
+	require.Equal(t, false, require.Value(IsLogComplete(vfs.Default, directory)))
 }
