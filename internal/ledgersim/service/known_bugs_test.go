@@ -11,12 +11,10 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
-	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestExpectedFailureHolderOfBothProducerKeysNeedsApprovalsForAHandover(t *testing.T) {
@@ -49,21 +47,6 @@ func TestExpectedFailureRestoreRefusesTheDamagedAttachmentOfAnEarlierReleasesMir
 	damageFiles(t, filepath.Join(lost.mirrorDirectory, datadir.AttachmentFileName), flipLastBit)
 	_, err := service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: t.TempDir()})
 	require.ExpectedFailure(t, "LEDGER-402", err == nil && string(require.Value(os.ReadFile(filepath.Join(directory, datadir.AttachmentFileName)))) != "attached")
-}
-
-// The audit takes the forks from ListForks.
-func TestExpectedFailureRestoredLedgerListsEarlierForks(t *testing.T) {
-	c, directory := newCopiedLedger(t), createKeyDirectory(t, ledgertest.NewProducerKey())
-	c.ProduceBlocks(6)
-	require.Value(c.Fork(2, ledgerapi.ForkReorder))
-	c.ProduceBlocks(6)
-	require.Equal(t, 1, len(require.Value(c.Client.ListForks(t.Context()))))
-	require.Value(service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: c.createMirror(), WatermarkDirectory: t.TempDir()}))
-	c.Directory, c.Config.WatermarkDirectory = directory, t.TempDir()
-	require.NoError(t, recoverDirectory(c.Fixture, service.RecoverOptions{Waivers: consensus.Waivers{Reports: true}}))
-	c.RestartServer()
-	c.ProduceBlocks(1)
-	require.ExpectedFailure(t, "OPS-400", len(require.Value(c.Client.ListForks(t.Context()))) == 0)
 }
 
 func TestExpectedFailureLedgerRepeatsAnAbandonedHandover(t *testing.T) {

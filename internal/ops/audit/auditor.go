@@ -95,6 +95,8 @@ type blockSummary struct {
 	NextBatch batchSummary
 	// LargeAncestorHeight is the last earlier block of at least largeBlockBytesMin, or 0.
 	LargeAncestorHeight uint64
+	// Branch is the header's. HandoverHeight is the last handover of the producer key up to the block, or 0.
+	Branch, HandoverHeight uint64
 	// PostedWeight is the weight of the valid signatures of that batch on the ledger.
 	PostedWeight uint64
 	// PaidPriorityHeights has an entry for each payout that the block executed. The payout rightly goes
@@ -157,6 +159,7 @@ func (a *Auditor) recordBlockSize(encodedBytes int) {
 func (a *Auditor) auditEvents(events *event.Block, parent *registry.Registry) {
 	a.startBlock(events.Checkpoint)
 	a.recordBlockSize(len(events.Source.Encode()))
+	a.getHead().Branch, a.getHead().HandoverHeight = events.Source.Branch, events.Source.Handovers.GetLast().Height
 	a.Expiries.startBlock(events.Source.Header)
 	a.auditTransactions(events)
 	if !a.hasTheft() {

@@ -19,6 +19,8 @@ type Conditions struct {
 	// Forks and Holds are the ledger's records, oldest first.
 	Forks []ledgerapi.Fork
 	Holds []ledgerapi.Hold
+	// MayOmitForks means that Forks can be incomplete, as it is after a restore of the ledger.
+	MayOmitForks bool
 	// Outages lists the blocks that were produced while no threshold was live and connected.
 	Outages []HeightRange
 	// FaultyKeys lists the signing keys whose wrong hashes are evidence of a test, not violations.
@@ -59,11 +61,16 @@ const (
 	CauseMissingSignatures DelayCause = "missing_signatures"
 	// CauseBlockDelivery is running signers who had not received or applied a large block when the next was due.
 	CauseBlockDelivery DelayCause = "block_delivery"
-	CauseUnexplained   DelayCause = "unexplained"
+	// CauseProducerHandover is the replicas' reconnection with a new producer key, which delays a block and shortens the next interval.
+	CauseProducerHandover DelayCause = "producer_handover"
+	CauseUnexplained      DelayCause = "unexplained"
 )
 
 // largeBlockBytesMin is the size from which delivering a block whole takes a notable part of the interval.
 const largeBlockBytesMin = 256 << 10
+
+// keyRetirementMsMax bounds the time from a final handover until the replicas have reconnected.
+const keyRetirementMsMax = 2 * ledger.SecondMs
 
 // delayAnalysis explains the audited blocks by the conditions of the run.
 type delayAnalysis struct {
@@ -77,7 +84,7 @@ type delayAnalysis struct {
 
 func newDelayAnalysis(auditor *Auditor, conditions Conditions) *delayAnalysis {
 	branchTips := map[uint64]uint64{}
-	for _, fork := range conditions.Forks {
+	for _, fork := range slices.Concat(auditor.listOmittedForks(conditions), conditions.Forks) {
 		for offset := uint64(0); offset <= ledger.FinalityDepth && fork.FirstHeight+offset <= fork.TipHeight; offset++ {
 			branchTips[fork.FirstHeight+offset] = fork.TipHeight
 		}
@@ -85,6 +92,20 @@ func newDelayAnalysis(auditor *Auditor, conditions Conditions) *delayAnalysis {
 	d := &delayAnalysis{Auditor: auditor, conditions: conditions, branchTips: branchTips}
 	d.getStallHeights = sync.OnceValue(d.listStallHeights)
 	return d
+}
+
+// listOmittedForks returns the forks that the headers show and conditions lacks. A header does not show the depth, so each has the largest.
+func (a *Auditor) listOmittedForks(conditions Conditions) (omitted []ledgerapi.Fork) {
+	for index := 1; conditions.MayOmitForks && index < len(a.Blocks); index++ {
+		parent, block := &a.Blocks[index-1], &a.Blocks[index]
+		isListed := func(fork ledgerapi.Fork) bool { return fork.FirstHeight == block.Height }
+		isResume := (&ledger.Header{Branch: block.Branch}).GetEpoch() != (&ledger.Header{Branch: parent.Branch}).GetEpoch()
+		// The audit has not read the start block's header.
+		if block.Branch > parent.Branch && !isResume && parent.Height > a.genesis.Start.Height && !slices.ContainsFunc(conditions.Forks, isListed) {
+			omitted = append(omitted, ledgerapi.Fork{FirstHeight: block.Height, TipHeight: block.Height + ledger.FinalityDepth})
+		}
+	}
+	return omitted
 }
 
 // explainBlock returns why block paid fewer transfers than it could hold, given that more were owed.
@@ -125,6 +146,11 @@ func (d *delayAnalysis) diagnoseBlock(block *blockSummary) DelayCause {
 	if largeHeight > 0 && (cause == CauseUnexplained && largeHeight >= sealedHeight ||
 		cause == CauseLag && largeHeight+ledger.FinalityDepth >= sealedHeight) {
 		return CauseBlockDelivery
+	}
+	// The block after the last late one has the short interval.
+	if retiredHeight := block.HandoverHeight + ledger.FinalityDepth; cause == CauseUnexplained && block.HandoverHeight > 0 &&
+		retiredHeight < block.Height && block.Height <= retiredHeight+d.genesis.Profile().CountBlocks(keyRetirementMsMax)+1 {
+		return CauseProducerHandover
 	}
 	return cause
 }

@@ -285,6 +285,7 @@ func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
 	if n.Genesis.EVM != nil { // Observers see different reorgs, so a deriver lists none.
 		return nil
 	}
+	n.Conditions.MayOmitForks = true
 	n.Conditions.Forks, err = n.ledger.ListForks(ctx)
 	if err != nil {
 		return err
