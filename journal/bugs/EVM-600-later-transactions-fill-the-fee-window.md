@@ -23,3 +23,5 @@ With the same 3,000 orders, 2,400 were placed, the `CancelAll` overtook the othe
 **Failed attempt:** The first version took the lane's next number from the gateway's table of accounts. Its unit tests passed and the script stalled as before: that table is empty on an EVM chain. The guard now follows the blocks.
 
 **Test:** `TestLaterTransactionsKeepNoEarlierOneOutOfTheWindow` and `TestPostponedTransactionsReachTheLedgerOnceTheirCheckPasses`.
+
+The burst also passed over HTTP, and while the gateway's deriver was paused twice. With the TypeScript client, which refuses orders beyond 1,000 open calls, the cancel returned and no order rested.

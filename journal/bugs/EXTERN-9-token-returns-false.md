@@ -11,3 +11,6 @@
 **Cost:** A token that returns `false` only for 0 is refused too. One that reverts for 0, or changes after the launch, is not detected.
 
 **Test:** `TestLaunchRefusesATokenWhoseTransferReturnsFalse`.
+
+**Options for the rest,** rejected unbuilt. The contract could compare its balance after a `false`, but `verify` must accept the code of every deployed one, and none of those could change.
+The deriver could take the token's `Transfer` log for the payment, but both verifiers and the contract's `claimable` would still say refused.
