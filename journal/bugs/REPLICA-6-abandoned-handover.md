@@ -14,4 +14,7 @@
 
 **Rejected:** Refusing the recovery leaves no way to restart the ledger. Handing over whenever `producer-next.key` exists would use a key that the signers have not approved. Accepting any sequence that contains the present key was unsafe: the first key could append a handover back to itself, which vouches for all before it.
 
+**Later fix:** A TypeScript client that had stored the abandoned handover refused every header after the repeated one. It now follows the rule of `ProducerKeys`, and stores the repetition.
+The last two tests of `web/client/test/handover.test.ts` show that, and that no retired key gains by it.
+
 **Also found, by reading:** An upstream with a leaked key could make a mirror refuse its blocks, by forging a header below the handover. Such headers now count only after the present key has repeated its handover (`TestRetiredKeyCannotContradictAMirror`).

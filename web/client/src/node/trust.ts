@@ -4,6 +4,7 @@ import type { EvmNetwork } from "../evm/contract.js";
 import { EvmEndpoint, type EvmProvider } from "../evm/endpoint.js";
 import { isEvmChainId, normalizeAddress } from "../ledger/address.js";
 import type { Genesis } from "../proof/genesis.js";
+import { supersedesHandovers } from "../proof/handovers.js";
 import { decodeSignedHeader, type Header, listClaimedHandovers } from "../proof/header.js";
 import { computeNetworkId, type NetworkDescriptor, openNetwork } from "../proof/network.js";
 import type * as wire from "../wire/index.js";
@@ -151,7 +152,9 @@ export class Trust {
 
   #learnHandovers(encoded: string | null | undefined): void {
     const network = this.network;
-    if (!network || !encoded || listClaimedHandovers(encoded).length <= network.handoverMemory.final.length) return;
+    if (!network || !encoded || !supersedesHandovers(listClaimedHandovers(encoded), network.handoverMemory.final)) {
+      return;
+    }
     try {
       decodeSignedHeader(network, encoded);
     } catch {

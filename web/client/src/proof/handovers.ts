@@ -49,9 +49,18 @@ export function startsWithHandovers(handovers: Handover[], earlier: Handover[]):
   );
 }
 
+/** Reports whether shown continue past the last key of known, or repeat the handover to it. */
+export function supersedesHandovers(shown: Handover[], known: Handover[]): boolean {
+  const last = known.at(-1);
+  if (!last) return shown.length > 0;
+  const present = shown.find(({ key }) => key === last.key);
+  return present !== undefined && (present !== shown.at(-1) || present.timestampMs > last.timestampMs);
+}
+
 /**
  * Returns the key that must have signed header. trustedKey is the ledger's first key, or a later one. A key that has
- * retired by final is accepted only for a header that precedes its handover in every respect.
+ * retired by final is accepted only for a header that precedes its handover in every respect. Other handovers than
+ * final are accepted if they lead through the present key: a ledger that has abandoned its handover to that key repeats it.
  */
 export function selectProducerKey(
   chainId: string,
@@ -67,7 +76,13 @@ export function selectProducerKey(
       epoch <= next.epoch &&
       timestampMs <= next.timestampMs
     : startsWithHandovers(handovers, final);
-  if (!isAllowed) throw new Error(`block ${height} is signed by a retired or unknown producer key`);
+  if (!isAllowed) {
+    const present = handovers.find(({ key }) => key === final.at(-1)?.key);
+    if (!present) throw new Error(`block ${height} is signed by a retired or unknown producer key`);
+    // trustedKey vouches for all handovers up to one to itself, and it may have leaked.
+    selectProducerKey(chainId, present.key, [], header);
+    return selectProducerKey(chainId, trustedKey, [], header);
+  }
   if (height < (handovers.at(-1)?.height ?? 0)) throw new Error(`block ${height} precedes the handover to its key`);
   const firstIndex = handovers.findIndex(({ key }) => key === trustedKey) + 1;
   let key = trustedKey;

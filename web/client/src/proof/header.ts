@@ -8,7 +8,13 @@ import { ByteReader, computeDigest, isEqualBytes } from "../ledger/codec.js";
 import { SIGNATURE_BYTES, verifySignature } from "../ledger/key.js";
 import { HASH_BYTES } from "../ledger/transaction-reader.js";
 import type { Genesis } from "./genesis.js";
-import { type Handover, type HandoverMemory, readHandovers, selectProducerKey } from "./handovers.js";
+import {
+  type Handover,
+  type HandoverMemory,
+  readHandovers,
+  selectProducerKey,
+  supersedesHandovers,
+} from "./handovers.js";
 
 /** The number of descendants that make a block final. */
 export const FINALITY_DEPTH = 2;
@@ -46,7 +52,7 @@ export function readSignedHeader({ chainId, producerKey, handoverMemory }: Produ
     throw new Error(`block ${height} is not signed by producer ${key}`);
   }
   const final = handovers.filter((handover) => handover.height + FINALITY_DEPTH <= height);
-  if (handoverMemory && final.length > handoverMemory.final.length) {
+  if (handoverMemory && supersedesHandovers(final, handoverMemory.final)) {
     handoverMemory.final = final;
     handoverMemory.onFinal?.(base64.encode(reader.input.subarray(0, reader.offset)));
   }
