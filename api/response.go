@@ -104,3 +104,6 @@ func (*Error) ContentType(string) string { return "application/problem+json" }
 
 // GetStatus returns the HTTP status code.
 func (e *Error) GetStatus() int { return e.Status }
+
+// HistoryUnavailablePrefix starts the detail of a submission's CodeLedgerUnavailable if the node lacks the history with its outcome.
+const HistoryUnavailablePrefix = CodeHistoryUnavailable + ": "

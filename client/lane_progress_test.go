@@ -70,6 +70,19 @@ func TestGapThatCannotBeFilledEndsOneCall(t *testing.T) {
 	})
 }
 
+func TestGapOfThousandsDelaysNoLaterCancel(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.overstateSequence(5000)
+		getOrderError := f.startOrder()
+		f.base.produceBlocks(inclusionStallBlocks)
+		getCancelError := f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(1)
+		require.Equal(t, 1, len(f.base.executed))
+		require.NoError(t, getCancelError())
+		requireUnconfirmed(t, getOrderError())
+	})
+}
+
 func TestUnpaidWithdrawalsDelayNoOrder(t *testing.T) {
 	runWithScriptedNodes(t, 1, TraderOptions{}, func(t *testing.T, s *scriptedNodes) {
 		unpaid := api.OperationOutcome{Status: api.OperationApplied, Payout: &api.Payout{Status: api.PayoutSealed}}

@@ -37,6 +37,8 @@ const (
 
 	// gapLengthMax is the longest gap that the ledger lets a sender fill.
 	gapLengthMax = 1<<16 - 1
+	// reportedGapLengthMax bounds the gap that a node's sequence number can make a Sender fill. Later cancels wait for those no-ops.
+	reportedGapLengthMax = 1 << 12
 	// A node may keep a transaction out of inclusionBlocksMin blocks, and out of as many as come within inclusionTimeFloor, which
 	// exceeds the round trips to the ledger.
 	inclusionBlocksMin = 3
@@ -172,7 +174,7 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 		s.rulesVersion = nodes.connections.streams.GetRulesVersion(network.NetworkID)
 		s.rulesVersion.Observe(getRulesVersion(&network), network.Stale)
 		nodes.caller.ObserveHead = s.heads.Observe
-		config.NodeCount = nodes.caller.Len()
+		config.NodeCount, config.GapLengthMax = nodes.caller.Len(), reportedGapLengthMax
 	case transport.Ledger:
 		s.direct, config.HasNoHeartbeats = transport.NewDirect(base, info), true
 	default:

@@ -158,7 +158,7 @@ func (s *Sender) applyEntryOutput(e *entry, output submit.Output) {
 		s.endEntry(e, nil, &RefusedError{Code: output.Code, Message: message})
 	case submit.OutputUnconfirmed:
 		err := s.explainUnconfirmed(e, e.describeUnconfirmed(output.Reason))
-		if output.Reason == submit.ReasonUnproven {
+		if output.Reason == submit.ReasonUnproven || output.Reason == submit.ReasonNoHistory {
 			s.resolveEntry(e, nil, err) // Another node may still deliver it.
 		} else if output.Reason == submit.ReasonGap || e.isKeyless || e.hasRefusal(ledger.SubmitWrongAuthority) || e.hasRefusal(traderstream.CodeFarPrice) {
 			s.endEntry(e, nil, err) // Otherwise only an outage delays its no-op, and a call outlasts that.
@@ -171,6 +171,8 @@ func (e *entry) describeUnconfirmed(reason submit.UnconfirmedReason) error {
 	switch reason {
 	case submit.ReasonGap:
 		return fmt.Errorf("a node overstated its sequence number, %d", e.transaction.Sequence)
+	case submit.ReasonNoHistory:
+		return errors.New("no node that answers has the history with its outcome")
 	case submit.ReasonUnproven:
 		return fmt.Errorf("no receipt proves what the nodes report: %v", e.problem) //nolint:errorlint // See above.
 	}

@@ -57,10 +57,13 @@ const (
 	FailurePostponed
 )
 
+// CodeDropped is the Failure.Code of a transaction that its node has stopped delivering, as it does behind a gap.
+const CodeDropped = "dropped"
+
 // Failure says why a node no longer follows some transactions.
 type Failure struct {
 	Kind FailureKind
-	// Code is an api.Error.Code, or "".
+	// Code is an api.Error.Code, CodeDropped, or "".
 	Code       string
 	RetryAfter time.Duration
 	// PausesOrders is a request to wait for this node, because the others are probably as overloaded.
@@ -95,6 +98,8 @@ const (
 	ReasonUnproven
 	// ReasonGap means that more than Config.GapLengthMax unused sequence numbers precede the transaction.
 	ReasonGap
+	// ReasonNoHistory means that a node lacks the transaction's block, and no other has reported it since.
+	ReasonNoHistory
 )
 
 // OutputType selects the action of an Output, and its fields.

@@ -224,6 +224,11 @@ func (m *Machine) failEntries(node int, entries []*entry, failure Failure) {
 		if !e.isIncluded && e.stage != stage {
 			m.setStage(e, stage, nil)
 		}
+		if failure.Code == api.CodeHistoryUnavailable {
+			m.startUnconfirmedTimer(e, ReasonNoHistory)
+		} else if failure.Code == CodeDropped && e == e.lane.entries[0] { // Each move restarts the count of blocks, so it may never stall.
+			m.emit(Output{Type: OutputReadAccount, Lane: e.Lane})
+		}
 		keepsNode, e.hasWaitedForPause = keepsNode && !e.hasWaitedForPause, failure.PausesOrders && !e.hasWaitedForPause
 	}
 	entries = slices.DeleteFunc(entries, func(e *entry) bool {

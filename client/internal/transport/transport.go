@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -71,6 +72,10 @@ func Classify(err error) submit.Failure {
 	}
 	networkError, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
+	case errors.Is(err, errDropped):
+		failure.Code = submit.CodeDropped
+	case isAnswer && answer.Code == api.CodeLedgerUnavailable && strings.HasPrefix(answer.Detail, api.HistoryUnavailablePrefix):
+		failure.Code = api.CodeHistoryUnavailable
 	case errors.Is(err, ErrOtherGenesis):
 		failure.Kind = submit.FailurePostponed
 	case isNetworkError && networkError.Op == "dial",

@@ -57,7 +57,7 @@ func TestResubmissionOfTransactionThatHistoryLacks(t *testing.T) {
 		getJSON[api.Page[api.Ticker]](n, "/v1/tickers") // It waits until the history has the block.
 		// A slow node has already sent a line, and then ends the response early.
 		if response := n.postJSON(api.SubmissionsPath, request); response.statusCode != http.StatusOK {
-			n.expectRefusal(response, http.StatusBadGateway, api.CodeLedgerUnavailable, "were submitted")
+			n.expectRefusal(response, http.StatusBadGateway, api.CodeLedgerUnavailable, api.HistoryUnavailablePrefix+"the transactions were submitted")
 		}
 	})
 }

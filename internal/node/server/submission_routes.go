@@ -97,8 +97,7 @@ func (s *Server) serveSubmission(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	if err := s.streamUpdates(writer, request, newReceiptWaits(receipts), body.Until); err != nil {
-		// After status 429 or 503 a client may report that nothing was sent, and its caller would sign again.
-		return render.NewError(api.CodeLedgerUnavailable, "the transactions were submitted, but the wait failed: %v", err)
+		return render.NewWaitError(err)
 	}
 	return nil
 }

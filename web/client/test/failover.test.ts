@@ -333,3 +333,18 @@ test.each([
     ).toMatchObject(expected);
   },
 );
+
+test.each([
+  [1e9, false, true],
+  [120, false, false],
+  [1e9, true, false],
+])("without signed headers, a claim of height %i beside stale=%s is dropped: %s", async (height, stale, isDropped) => {
+  const node = await startFakeNode(({ pathname, searchParams }) => {
+    if (pathname === "/v1/status") return { state: "live", height: 100, final_height: 98, stale };
+    return Number(searchParams.get("min_height")) > 100 ? createErrorBody(503, "behind") : { height: 100 };
+  });
+  const { api } = createClient([node]);
+  api.heightMin = api.finalCallHeight = height;
+  const [{ status }] = await Promise.allSettled([api.getLimit()]);
+  expect([status, api.heightMin]).toEqual(isDropped ? ["fulfilled", 100] : ["rejected", height]);
+});

@@ -23,6 +23,7 @@ export type GatewayFault =
   | "false_error"
   | "repeated_request"
   | "false_success"
+  | "no_history"
   | "stale"
   | "lagging";
 
@@ -88,6 +89,10 @@ export class FakeGateways implements NodeSelection, Transport {
     }
     if (transactions.some((encoded) => this.unansweredTransactions.has(encoded))) {
       throw new NetworkError("no answer", { cause: new ExchangeError("no answer", 502, "ledger_unavailable") });
+    }
+    if (fault === "no_history") {
+      const cause = new ExchangeError("history_unavailable: the wait failed", 502, "ledger_unavailable");
+      throw new NetworkError(cause.message, { cause });
     }
     const forwards = fault !== "withholding" && fault !== "lagging" && fault !== "false_success";
     for await (const update of this.ledger.submitAndWait(transactions, signal, forwards)) {

@@ -149,6 +149,17 @@ test("a transaction other than an order waits out a pause on the same gateway", 
   expect(fixture.gateways.requests).toHaveLength(2);
 });
 
+test("a call is unconfirmed if its node lacks the history with its outcome, and is still followed", async () => {
+  const fixture = new Fixture();
+  fixture.gateways.faults[0] = "no_history";
+  const submission = await fixture.signTransaction(false, false);
+  await vi.advanceTimersByTimeAsync(31_000);
+  expect(submission.unconfirmedCause).toContain("history");
+  fixture.gateways.faults[0] = undefined;
+  await fixture.advanceBlocks(6);
+  expect(submission.state.status).toBe("final");
+});
+
 test("a cancel waits only once for a gateway that pauses every request", async () => {
   const fixture = new Fixture(new FakeLedger(), 2);
   fixture.gateways.faults[0] = "pausing";

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -42,4 +43,14 @@ func ParseMarket(catalog *protocol.Catalog, symbol string) (protocol.MarketID, e
 		return 0, NewError(api.CodeNotFound, "%v", err)
 	}
 	return market, nil
+}
+
+// NewWaitError returns the error of a submission whose wait has ended with cause. After status 429 or 503, a client may report that
+// nothing was sent, and its caller would sign again.
+func NewWaitError(cause error) *api.Error {
+	prefix := ""
+	if answer, isAnswer := errors.AsType[*api.Error](cause); isAnswer && answer.Code == api.CodeHistoryUnavailable {
+		prefix = api.HistoryUnavailablePrefix
+	}
+	return NewError(api.CodeLedgerUnavailable, "%sthe transactions were submitted, but the wait failed: %v", prefix, cause)
 }

@@ -46,7 +46,7 @@ func (s *Session) startJSONWait(current *transactionWait, release func()) {
 		if err != nil && !errors.Is(err, context.Canceled) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			current.decline = render.NewError(api.CodeLedgerUnavailable, "the transaction was submitted, but the wait failed: %v", err)
+			current.decline = render.NewWaitError(err)
 		}
 	}()
 }

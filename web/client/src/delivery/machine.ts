@@ -368,6 +368,11 @@ export class DeliveryMachine {
       entry.mayBeHeld ||= kind === "lost";
       const stage = entry.mayBeHeld ? "unknown" : "busy";
       if (entry.inclusionHead === undefined && entry.stage !== stage) this.#setStage(entry, stage);
+      if (code === "history_unavailable") this.#startUnconfirmedTimer(entry, "no_history");
+      // A node drops a transaction behind a gap. Each move restarts the count of blocks, so it may never stall.
+      if (code === "dropped" && entry === this.#getLane(entry.lane)[0]) {
+        this.#outputs.push({ type: "read_account", lane: entry.lane });
+      }
       // A node may lack the blocks to answer for an old transaction, which must delay no other.
       const isOld = kind === "lost" && entry.isResumed && !entry.wasAdmitted;
       if (kind === "invalid") this.#applyRefusal(entry, node, code, 0);

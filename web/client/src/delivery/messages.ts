@@ -71,8 +71,9 @@ export type Input =
 
 export type Stage = "sending" | "busy" | Exclude<Statement["stage"], "refused">;
 
-/** Unresolved: neither it nor its no-op is final. Unproven: no receipt supports a node's claim. Gap: see scanLane. */
-export type UnconfirmedReason = "unresolved" | "unproven" | "gap";
+/** Unresolved: neither it nor its no-op is final. Unproven: no receipt supports a node's claim. Gap: see scanLane.
+ * No history: a node lacks the transaction's block, and no other has reported it since. */
+export type UnconfirmedReason = "unresolved" | "unproven" | "gap" | "no_history";
 
 export type Output =
   | { type: "sign" | "no_credit"; ticket: Ticket }

@@ -343,7 +343,9 @@ class Connection implements Link {
     }
     if (statement.kind === "declined") {
       const { code, detail, retryAfterMs } = statement;
-      if (code === "ledger_unavailable") return new NetworkError(detail);
+      if (code === "ledger_unavailable") {
+        return new NetworkError(detail, { cause: new ExchangeError(detail, 502, code) });
+      }
       const isInvalid = code === "invalid_request" || code === "too_large";
       const cause = new ExchangeError(detail, isInvalid ? 400 : 503, code);
       return isInvalid ? cause : new NetworkError(detail, { cause, retryAfterMs });
@@ -353,7 +355,9 @@ class Connection implements Link {
     if (progress?.id !== id) throw new RangeError(`the statement about transaction ${id} describes another`);
     validateProgress(progress);
     this.pool.trust.recordHead(this.url, statement.line.head);
-    return progress.stage === "unknown" ? new NetworkError("the node has dropped the transaction") : progress;
+    if (progress.stage !== "unknown") return progress;
+    const cause = new ExchangeError("the node has dropped the transaction", 0, "dropped");
+    return new NetworkError(cause.message, { cause });
   }
 }
 

@@ -296,6 +296,7 @@ export class SubmissionTracker {
         unresolved: [...refusals.values()][0],
         unproven: tracked.verificationError,
         gap: "its sequence number is far above the lane's next one",
+        no_history: "no node that answers has the history with its outcome",
       };
       submission.setUnconfirmed(causes[output.reason] ?? "no node reports its outcome");
     } else if (output.type === "final") {
@@ -351,6 +352,7 @@ export class SubmissionTracker {
 
   #applyFailure(node: number, ids: string[], error: unknown): void {
     let failure: Omit<ErrorInput, "type" | "node" | "ids"> = { kind: "lost" };
+    if (error instanceof NetworkError) failure.code = findRefusalCode(error);
     if (error instanceof ExchangeError && error.status > 0) failure = { kind: "invalid", code: error.code };
     if (error instanceof NetworkError && error.retryAfterMs !== undefined) {
       const { retryAfterMs, pausesOrders } = error;
@@ -432,5 +434,8 @@ export class SubmissionTracker {
 
 /** Returns the code of the node's answer that has caused error. */
 function findRefusalCode({ cause }: Error): string | undefined {
-  return cause instanceof ExchangeError ? cause.code : cause instanceof Error ? findRefusalCode(cause) : undefined;
+  if (!(cause instanceof ExchangeError)) return cause instanceof Error ? findRefusalCode(cause) : undefined;
+  // A submission's failed wait has one code for every cause.
+  const lacksHistory = cause.code === "ledger_unavailable" && cause.message.startsWith("history_unavailable: ");
+  return lacksHistory ? "history_unavailable" : cause.code;
 }

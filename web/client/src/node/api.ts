@@ -1,9 +1,11 @@
 import { FINALITY_DEPTH } from "../proof/header.js";
 import { ExchangeError, NetworkError } from "../errors.js";
 import type * as wire from "../wire/index.js";
-import type { NodePool } from "./pool.js";
+import { isBehind, type NodePool } from "./pool.js";
 
 const STATEMENT_TIMEOUT_MS = 300_000;
+/** A live node that is not stale lags by no more than this. */
+const CURRENT_LAG_BLOCKS_MAX = 20;
 
 export interface PageQuery {
   limit?: number;
@@ -204,6 +206,18 @@ export class NodeApi {
     return Math.max(trust.limitHeight(height), Math.min(height, finalDepthHeight));
   }
 
+  /** On an EVM chain, heightMin is a node's word. Lowers it if refusedHeight is far above the height of a current node. */
+  async #lowerFalseHeight(refusedHeight: number): Promise<boolean> {
+    if (this.#pool.trust.network?.producerKey || refusedHeight <= CURRENT_LAG_BLOCKS_MAX) return false;
+    const status = await this.getStatus().catch(() => undefined);
+    if (status?.state !== "live" || status.stale || status.height + CURRENT_LAG_BLOCKS_MAX >= refusedHeight) {
+      return false;
+    }
+    this.heightMin = Math.min(this.heightMin, status.height);
+    this.finalCallHeight = Math.min(this.finalCallHeight, status.final_height);
+    return true;
+  }
+
   async #read<T>(path: string, query: object = {}, timeoutMs?: number): Promise<T> {
     const readAtHeight = (height: number): Promise<T & { height?: number }> => {
       const entries = Object.entries({ ...query, min_height: height }).filter(([, value]) => value !== undefined);
@@ -213,7 +227,13 @@ export class NodeApi {
     const { heightMin } = this;
     const provenHeight = this.#limitHeight(heightMin);
     const reading = readAtHeight(provenHeight);
-    const { height = 0 } = await reading.catch(() => ({ height: 0 }));
+    const { height = 0, error } = await reading.then(
+      (response) => ({ height: response.height, error: undefined }),
+      (failure: unknown) => ({ height: 0, error: failure }),
+    );
+    if (isBehind(error) && (await this.#lowerFalseHeight(provenHeight))) {
+      return readAtHeight(this.#limitHeight(this.heightMin));
+    }
     // The response, or the refusal, may have brought the header that was missing.
     const isOutdated = height < heightMin && this.#limitHeight(heightMin) > Math.max(height, provenHeight);
     return isOutdated ? readAtHeight(this.#limitHeight(heightMin)) : reading;

@@ -52,8 +52,17 @@ export function isRetryableStatus(status: number): boolean {
 
 /** Reports whether a node had not yet backfilled the history that a read needs. */
 function isHistoryUnavailable(error: unknown): boolean {
+  return hasCauseCode(error, "history_unavailable");
+}
+
+/** Reports whether a node lacked the block that a read needs. */
+export function isBehind(error: unknown): boolean {
+  return hasCauseCode(error, "behind");
+}
+
+function hasCauseCode(error: unknown, code: string): boolean {
   const cause = error instanceof NetworkError && error.cause;
-  return cause instanceof ExchangeError && cause.code === "history_unavailable";
+  return cause instanceof ExchangeError && cause.code === code;
 }
 
 /** For a lookup whose caller treats a record that no node can rule out like an absent one. */
@@ -124,7 +133,7 @@ export class NodePool {
     if (staleResponse) return staleResponse;
     rejectOtherExchange(failures);
     const retryAfterMs = failures.map(getRetryAfterMs).find((delayMs) => delayMs !== undefined);
-    const cause = failures.find(isHistoryUnavailable)?.cause;
+    const cause = (failures.find(isHistoryUnavailable) ?? failures.find(isBehind))?.cause;
     throw new NetworkError(failures.map(getErrorMessage).join("; "), { retryAfterMs, cause });
   }
 
