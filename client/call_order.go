@@ -185,6 +185,16 @@ func (s *Sender) decodeOperations(operations []ledger.Operation) []protocol.Oper
 	return decoded
 }
 
+// canUndoCalls reports whether operation supersedes any other.
+func canUndoCalls(operation protocol.Operation) bool {
+	switch operation.(type) {
+	case protocol.CancelOrder, protocol.CancelAll, protocol.ReplaceLadder, protocol.ScheduleCancelAll, protocol.RevokeTradeKey:
+		return true
+	default:
+		return false
+	}
+}
+
 // supersedes reports whether urgent would undo earlier, if that had executed first.
 func supersedes(urgent, earlier protocol.Operation) bool {
 	switch earlier := earlier.(type) {

@@ -75,6 +75,25 @@ func TestCancelFailsOnlyTheEarlierCallThatItWouldHaveUndoneDuringItsRead(t *test
 	}
 }
 
+func TestCancelThatNeedsCreditFollowsAnEarlierOrderThatIsReading(t *testing.T) {
+	operations := []protocol.Operation{protocol.CancelAll{Market: protocol.AllMarkets}, protocol.ClaimFees{}}
+	for _, isRequest := range []bool{false, true} {
+		runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {
+			release := f.blockNextPreflight()
+			f.startOrder()
+			f.startCall(func() (*api.TransactionLookup, error) {
+				if isRequest {
+					return f.ExecuteRequest(t.Context(), protocol.LaneData, protocol.WrapOperations(operations...)...)
+				}
+				return f.Execute(t.Context(), operations...)
+			})
+			release()
+			f.base.produceBlocks(1)
+			f.requireExecuted("PlaceOrder", "CancelAll")
+		})
+	}
+}
+
 func TestCancelByIDFailsAReadingLadderOnlyInTheMarketOfItsOrder(t *testing.T) {
 	for orderMarket, expectedErr := range map[string]error{"KAL/COIN": errOvertaken, "KAL/USD": nil} {
 		runWithTrader(t, TraderOptions{Confirmation: ConfirmSubmitted}, func(t *testing.T, f *traderFixture) {

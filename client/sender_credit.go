@@ -37,7 +37,8 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 	if err := s.checkKeyInAuthority(ctx, request.Key); err != nil {
 		return err
 	}
-	if call.isOrder && call.undoesCalls {
+	isUrgent := !call.isOrder && api.IsUrgent(request.Operations)
+	if !isUrgent && call.undoesCalls {
 		if err := s.waitForSupersededCalls(ctx, call.registration); err != nil {
 			return err
 		}
@@ -46,7 +47,6 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 	if call.isOrder {
 		call.deadline = time.Since(s.startTime) + orderTimeout
 	}
-	isUrgent := !call.isOrder && api.IsUrgent(request.Operations)
 	for {
 		var checks []chan struct{}
 		err := s.updateWithCapacity(ctx, 1, func() error {

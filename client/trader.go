@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -189,8 +190,6 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 	hasWithdrawal, hasQuotes := false, false
 	for _, operation := range operations {
 		switch operation := operation.(type) {
-		case protocol.CancelOrder, protocol.CancelAll, protocol.ScheduleCancelAll:
-			options.undoesCalls = true
 		case protocol.PlaceOrder:
 			options.placedIDs = append(options.placedIDs, operation.ID)
 		case protocol.ReplaceOrder:
@@ -199,13 +198,14 @@ func (t *Trader) executeOperations(ctx context.Context, options sendOptions, ope
 				options.placedIDs = append(options.placedIDs, operation.Order.ID)
 			}
 		case protocol.ReplaceLadder:
-			hasQuotes, options.undoesCalls = hasQuotes || operation.CountQuotes() > 0, true
+			hasQuotes = hasQuotes || operation.CountQuotes() > 0
 		case protocol.Swap:
 			options.placedIDs = append(options.placedIDs, operation.ID)
 		case protocol.Withdraw:
 			hasWithdrawal = true
 		}
 	}
+	options.undoesCalls = slices.ContainsFunc(operations, canUndoCalls)
 	options.isOrder = (hasQuotes || len(options.placedIDs)+len(options.replacedIDs) > 0) && !hasWithdrawal
 	operations, err := t.delegateOperations(operations)
 	if err != nil {
@@ -222,7 +222,8 @@ func (t *Trader) ExecuteRequest(
 		return nil, ErrTradeOnlyKey
 	}
 	defer t.endPreflightReuse()
-	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, sendOptions{})
+	options := sendOptions{undoesCalls: slices.ContainsFunc(t.sender.decodeOperations(operations), canUndoCalls)}
+	return t.executeOnExchange(ctx, Request{Key: t.key, Lane: lane, Operations: operations}, options)
 }
 
 func (t *Trader) executeOnExchange(ctx context.Context, request Request, options sendOptions) (_ *api.TransactionLookup, err error) {

@@ -23,7 +23,7 @@ type sendOptions struct {
 	checkPrice func(context.Context) error
 	// registration is set if the method has called registerCall before its first read.
 	registration *callRegistration
-	// undoesCalls is set if an operation cancels orders or replaces the dead-man switch.
+	// undoesCalls is set if canUndoCalls accepts an operation.
 	undoesCalls bool
 	// placedIDs and replacedIDs list the ids of the transaction's orders.
 	placedIDs, replacedIDs []uint64
