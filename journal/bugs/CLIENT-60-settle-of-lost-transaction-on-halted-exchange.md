@@ -15,3 +15,7 @@ A fix in the node was rejected: its lines name the frozen head and are stale, so
 **Limit:** If the exchange halts during the command, only its repetition decides. A deposit or an operation that the ledger included after the halt has no outcome, and stays unconfirmed.
 
 **Tests:** The three of `trader_settle_halted_test.go`.
+
+**Later fix:** Under rules version 4, TypeScript with `networkId` sent a payment and then called it unverified. It now refuses it unsent, as Go does, if a signed header shows those rules ("a payment is sent only if it can be confirmed" in `trust.test.ts`).
+
+**What remains** needs proofs that no node keeps: a batch over 4,096 blocks after its transaction, an index of consumed sequence numbers, and an outcome after a halt. Each such call ends, as unconfirmed.

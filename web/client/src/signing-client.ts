@@ -38,6 +38,7 @@ const WALLET_POLL_FACTOR = 2;
 const WALLET_PLACEMENT_MS = 600_000;
 
 const KEY_ROTATION_RULES_VERSION = 5;
+const RECEIPT_RULES_VERSION = 5;
 
 export interface TradingClientOptions extends Omit<AccountClientOptions, "address"> {
   /** On an EVM chain, a trade-only key of wallet. Without one, the wallet sends each order as an EVM transaction. */
@@ -136,8 +137,7 @@ export class SigningClient extends AccountClient {
     requireInteger("durationMs", durationMs, 1);
     await this.#loadNetworkWithRetry();
     await this.#requireDeadlineRules();
-    const startMs = Math.max(Date.now(), this.pool.trust.getHead()?.timestampMs ?? 0);
-    return { timeMs: Math.min(startMs + durationMs, Number.MAX_SAFE_INTEGER), durationMs };
+    return { timeMs: Math.min(this.pool.trust.getTimeMs() + durationMs, Number.MAX_SAFE_INTEGER), durationMs };
   }
 
   /** Lets later orders rest without a dead-man switch that this client has set in a final block up to height, after which
@@ -307,6 +307,7 @@ export class SigningClient extends AccountClient {
   #routeTransaction(build: Builder<TransactionRequest>): Promise<Submission> {
     const building = this.#loadNetworkWithRetry().then(async (network) => {
       const request = await build(network);
+      await this.#requireReceipts(request);
       await this.#conditions.refreshRules(request.operations);
       return request;
     });
@@ -422,6 +423,18 @@ export class SigningClient extends AccountClient {
       const message = `the node is ${status.state === "live" ? "stale" : status.state}, so the rules version is unknown`;
       throw new NetworkError(message, { retryAfterMs: status.halt?.transaction_id ? undefined : 0 });
     });
+  }
+
+  /** Throws for a payment that no receipt could confirm. A node that merely claims old rules cannot hold it back. */
+  async #requireReceipts({ operations }: TransactionRequest): Promise<void> {
+    const { trust } = this.pool;
+    if (trust.trustsNodes || trust.reportedRules.version >= RECEIPT_RULES_VERSION) return;
+    if (!classifyOperations(operations).isPayment) return;
+    trust.requireIdentity();
+    if (!trust.acceptsOldRules() || (await this.hasRulesVersion(RECEIPT_RULES_VERSION))) return;
+    throw new NotSupported(
+      `a verified payment needs rules version ${RECEIPT_RULES_VERSION}, so nothing was sent; the option trustNodes accepts a node's word instead`,
+    );
   }
 
   async #requireDeadlineRules(): Promise<void> {

@@ -183,9 +183,13 @@ test("the longest duration ends at the latest time that a deadline holds", async
 });
 
 test("a deadline counts from the ledger's time if the client's clock is behind", async () => {
-  const node = new LyingNode();
+  const [node, readClock] = [new LyingNode(), vi.spyOn(performance, "now").mockReturnValue(0)];
+  onTestFinished(() => readClock.mockRestore());
   node.head = signHeader(100, NOW_MS + DAY_MS);
-  expect(await node.createClient().createDeadline(5)).toEqual({ timeMs: NOW_MS + DAY_MS + 5, durationMs: 5 });
+  const client = node.createClient();
+  expect(await client.createDeadline(5)).toEqual({ timeMs: NOW_MS + DAY_MS + 5, durationMs: 5 });
+  readClock.mockReturnValue(60_000);
+  expect(await client.createDeadline(5)).toEqual({ timeMs: NOW_MS + DAY_MS + 60_005, durationMs: 5 });
 });
 
 test.each([
@@ -217,6 +221,25 @@ test("a read is repeated if its response proves a claimed height that its conten
   [client.api.heightMin, node.head] = [101, signHeader(101)];
   await client.fetchControls();
   expect(node.readHeights).toEqual([100, 101]);
+});
+
+test.each([
+  ["a header proves rules version 4", {}, 0, 0],
+  ["only its node claims rules version 4", {}, 3000, 1],
+  ["its nodes are trusted under rules version 4", { trustNodes: true }, 0, 1],
+])("a payment is sent only if it can be confirmed: %s", async (_name, options, intervalMs, sentCount) => {
+  const node = new LyingNode();
+  [node.network.parameters.rules_version, node.head] = ["4", signHeader(100, NOW_MS, intervalMs)];
+  const client = node.createClient({ networkId: NETWORK_ID, ...options });
+  const withdrawal = client.submitOperations({
+    kind: "withdraw",
+    asset: 0,
+    amount: 1000n,
+    to: client.address,
+    memo: "",
+  });
+  await (sentCount > 0 ? withdrawal : expect(withdrawal).rejects.toThrow("needs rules version 5"));
+  expect(new Set(node.submitted).size).toBe(sentCount);
 });
 
 test("the chain id and the decimals come from the network id", async () => {
