@@ -34,7 +34,8 @@ func (c Confirmation) getStage() api.Stage {
 var ErrPartiallyExecuted = errors.New("the call was partially executed")
 
 // RejectedError means that the exchange rejected an operation, which then had no effect, or refunded
-// a deposit. The other operations of the transaction are independent of it.
+// a deposit. The other operations of the transaction are independent of it. A replacement that is late, or lacks its
+// dead-man switch, has still cancelled its order.
 type RejectedError struct {
 	TransactionID ledger.Hash
 	// Kind names the operation, as in api.OperationOutcome.

@@ -92,7 +92,7 @@ func newReplaceOrderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace ID",
 		Short: "Change the price or quantity of an open order",
-		Long: `Cancel an open order and place its replacement in one step; either both happen or neither.
+		Long: `Cancel an open order and place its replacement in one step. Both happen or neither, except that a late replacement only cancels.
 The order keeps its id, its fills and its other terms, and loses its time priority unless only its quantity falls.`,
 		Example: "  kaldera order replace 7 --price 3.95\n  kaldera order replace 7 --quantity 20",
 		Args:    cobra.ExactArgs(1),

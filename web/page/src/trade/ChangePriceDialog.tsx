@@ -106,7 +106,7 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
       </dl>
       <p class="hint">
         The order keeps its unfilled amount and its expiry, and loses its time priority. If the change is rejected, the
-        order stays as it is.
+        order stays as it is, unless the change is late or its dead-man switch has ended. The order is then cancelled.
       </p>
       <WarningList warnings={[...risks, preview?.warning]} />
       {risks.length > 0 && (
