@@ -68,6 +68,20 @@ What remains:
 - Skips spend the budget of failed visits, which costs nothing to exhaust. That can refuse a small market's bid in that block.
 - Within one market, a bid more than the band above near bids displaces them without this floor, if no ask is that low.
 
+### Large bids displace at the end of the block
+
+Rules version 6 counts a new bid as at most a tenth of the limit ([RULES-8](bugs/RULES-8-cancelled-bid-displaces-at-75-percent.md)), which refused honest larger ones. Only the last option was built.
+
+| Option | Judgement |
+|---|---|
+| Rest the part that fits | The rest is still kept out, and every program would meet reduced orders. |
+| Forbid its cancel for a block | A trader must always be able to cancel. |
+| Admit it above the limit, and displace at the end | Until then a maker's cancel would free no room, so one cancelled bid would refuse every requote. |
+| Leave it out of the limit until the end, and admit it then | Chosen. P1 concerns only block boundaries. |
+
+The admission still searches for the bids that it would close, so a hopeless bid is rejected at once. The end follows the block's expiries, and a bid that a deadline or a switch
+would close before the next block's transactions displaces nothing. A bid that is cancelled first in the next block does displace, as one [across a block boundary](#bids-across-a-block-boundary) always could.
+
 ## Eviction
 
 A refund is one transfer for a trader and coin, a holding. With N slots left in 40 blocks, some choice fits exactly when the N largest

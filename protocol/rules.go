@@ -144,7 +144,7 @@ type Rules struct {
 	// MarketBuysSpendBalance: a market buy trades within the band until its balance ends, not only up to the price at which that pays for all.
 	MarketBuysSpendBalance bool
 	// CountsOnlyRemainingBids: to displace near bids, the bids that the same displacement closes do not count, and the new bid
-	// counts as at most a tenth of the limit.
+	// counts as at most a tenth of the limit. A bid that needs more to count displaces them at the end of its block.
 	CountsOnlyRemainingBids bool
 	// KeepsTriggeredOrders: no amendment turns the order that a trigger has placed into a stop again.
 	KeepsTriggeredOrders bool

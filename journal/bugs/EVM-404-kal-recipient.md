@@ -11,8 +11,11 @@ A memo is exempt, because the deriver accepts only that form there. Checksummed 
 
 **Cost:** One byte. Clients of 0.5.0 can pay only their own address after the activation. Any client's payment that is in flight at the activation is rejected, and so can a TypeScript payment in the next 30 s. Each is safe to repeat.
 
-**What remains:** A program that sets the condition for an Ed25519 key's bytes still loses the coins. The audit checks the rule. The reference model and the simulation do not.
+**What remains:** A program that sets the condition for an Ed25519 key's bytes still loses the coins.
 
-**Tests:** `TestEVMChainPaysAnotherAccountOnlyIfItIsNamedAsAWallet`, `TestWithdrawalToAnotherWalletIsPaid` on geth, and the last test of `conditions.test.ts`.
+**No rule keeps both the protection and the programs of 0.5.0.** Their payload for a wallet and their payload for an Ed25519 key with the same 20 bytes are identical, and neither recipient need have appeared on the chain.
+A rule therefore pays both or neither. Exempting upgraded networks would leave the loss on every existing one, so the rule stays.
+
+**Tests:** `TestEVMChainPaysAnotherAccountOnlyIfItIsNamedAsAWallet`, `TestWithdrawalToAnotherWalletIsPaid` on geth, and the last test of `conditions.test.ts`. The audit checks the rule, and the reference model has it on both kinds of ledger. The simulation has no EVM chain, so it covers only the rejection on the simulated ledger.
 
 The reproductions of CHAIN-1, CHAIN-8 and CHAIN-16 build withdrawals to other addresses by hand, and so need the condition's byte in their `encode_withdrawal`. Copies with only that change pass.

@@ -40,6 +40,8 @@ type executor struct {
 	recentBids     recentBidIndex
 	bidIndex       bidIndex
 	standingQuotes standingQuotes
+	// provisionalBids is oldest first, and may have bids that have since been closed.
+	provisionalBids []provisionalBid
 	// isMatchingStopped is set while custody is frozen, and after a halt.
 	isMatchingStopped bool
 	// hasDueSwitches is set if triggerDueSwitches has left a due switch.
@@ -172,6 +174,7 @@ func (x *executor) beginTrading(block PreparedBlock) {
 
 func (x *executor) endTrading() {
 	x.closeExpiredOrders(x.checkpoint.Height)
+	x.admitProvisionalBids()
 	if x.rules.TrimsBook {
 		x.trimOrders()
 	}

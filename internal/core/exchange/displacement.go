@@ -7,11 +7,25 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// newBidDivisor is the inverse of the largest part of the limit as which a new bid counts among the standing bids.
+const newBidDivisor = 10
+
+// standingBids says which bids must fill the limit before a displacement may close near bids.
+type standingBids uint8
+
+const (
+	earlierBidsAndCappedNewBid standingBids = iota
+	earlierBidsAndWholeNewBid
+	// allBids is for the end of the block, when the bid for which room is made already rests.
+	allBids
+)
+
 // displacement collects the resting bids that have to close so that one new bid fits under the limit. A bid
 // is distant if it is more than the price band below its market, and otherwise near (journal/displacement.md).
 type displacement struct {
 	*executor
-	slots []book.Slot
+	standingBids standingBids
+	slots        []book.Slot
 	// reductions has the bids that stay open with a smaller quantity.
 	reductions []bidReduction
 	// held is what bids would hold with the new bid and without those in slots.
@@ -41,20 +55,22 @@ type bidReduction struct {
 // If the bid does not fit, the visited bids are charged to failedVisits and stay open. Once that budget is too
 // small they are closed anyway, so that failures can neither repeat the work nor obstruct a later bid.
 func (x *executor) tryDisplaceBids(bid *book.Order, amount, marketExcess uint64) bool {
-	x.refreshBidIndex()
-	plan := displacement{executor: x, held: x.accounts.sumHeld(), marketExcess: marketExcess}
-	plan.held[x.markets[bid.Market].Coin] += amount
+	plan := displacement{executor: x, marketExcess: marketExcess}
 	plan.addDisplaceableBids(bid, amount)
 	isSufficient := plan.isSufficient()
 	x.failedVisits.spend(plan.skippedCount)
 	if !isSufficient && x.failedVisits.spend(len(plan.slots)+len(plan.reductions)) {
 		return false
 	}
-	x.closeOrders(plan.slots, protocol.ReasonDisplaced)
-	for _, reduction := range plan.reductions {
-		x.reduceOrder(reduction.slot, reduction.quantity)
-	}
+	plan.closeBids()
 	return isSufficient
+}
+
+func (d *displacement) closeBids() {
+	d.closeOrders(d.slots, protocol.ReasonDisplaced)
+	for _, reduction := range d.reductions {
+		d.reduceOrder(reduction.slot, reduction.quantity)
+	}
 }
 
 func (d *displacement) isSufficient() bool {
@@ -64,6 +80,9 @@ func (d *displacement) isSufficient() bool {
 // addDisplaceableBids adds buy stops, then distant bids, then near ones. A market below its reserved share may
 // take from the others.
 func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
+	d.refreshBidIndex()
+	d.held = d.sumAdmittedHeld()
+	d.held[d.markets[bid.Market].Coin] += amount
 	share := d.computeReservedShare(bid.Market)
 	nearPriceMin := d.computeNearPriceMin(bid.Market)
 	isNear := bid.Price >= nearPriceMin
@@ -136,12 +155,18 @@ func (d *displacement) addBuyStops() {
 // fitsWithStandingBids reports whether the bids of earlier blocks leave room for amount. Nobody may get to take the new
 // bids either, so they count as at most a tenth of the limit, and the other nine tenths must be at risk.
 func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uint64) bool {
-	const newBidDivisor = 10
+	if d.standingBids == allBids {
+		return false
+	}
 	getStanding := func(coin protocol.AssetID) uint64 { return d.remainingPriorHeld[coin] - d.releasedPriorHeld[coin] }
-	if d.rules.CountsOnlyRemainingBids {
-		amount = min(amount, d.limit.convertToCoin(d.markets[market].Coin, d.heldValueMax/newBidDivisor+1))
+	if d.rules.CountsOnlyRemainingBids && d.standingBids == earlierBidsAndCappedNewBid {
+		amount = min(amount, d.computeCountedAmountMax(market))
 	}
 	return d.limit.computeValue(getStanding, d.markets[market].Coin, amount) <= d.heldValueMax
+}
+
+func (x *executor) computeCountedAmountMax(market protocol.MarketID) uint64 {
+	return x.limit.convertToCoin(x.markets[market].Coin, x.heldValueMax/newBidDivisor+1)
 }
 
 // addBidsBelow adds the bids of market below priceEnd, lowest first, while more are needed and the market
@@ -211,7 +236,9 @@ func (d *displacement) tryAddBid(slot book.Slot, quantity uint64) bool {
 
 func (d *displacement) recordRelease(bid *book.Order, quantity uint64) {
 	coin, released := d.computePartialRelease(bid, quantity)
-	d.held[coin] -= released
+	if !d.isProvisional(bid) {
+		d.held[coin] -= released
+	}
 	if d.rules.CountsOnlyRemainingBids && !d.isOfThisBlock(bid) {
 		d.releasedPriorHeld[coin] += released
 	}

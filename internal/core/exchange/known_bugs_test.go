@@ -50,16 +50,3 @@ func TestExpectedFailureVoteCorrectsTheIssuerOfAScheduledListing(t *testing.T) {
 	vote.Token.Issuer = buyer
 	require.ExpectedFailure(t, "RULES-3", len(network.applyBlock(network.newVotes(vote)...).Rejections) > 0)
 }
-
-// The limit is 40,000 COIN, and takeable bids hold 80% of it.
-func TestExpectedFailureLargeBetterBidDisplacesOthers(t *testing.T) {
-	n := newTestNetwork(t, setCollateral(newFundedGenesis(8, newNumberedAddress), 10_000*unit))
-	transactions := []ledger.IncludedTransaction{n.NewOperations(newNumberedAddress(0), newAsk(100, 4_600, 10*unit))}
-	for index := range 32 {
-		transactions = append(transactions, n.NewOperations(newNumberedAddress(index%5), protocol.PlaceOrder{ID: uint64(index), Price: 4_000, Quantity: 250 * unit}))
-	}
-	n.applyAccepted(transactions...)
-	n.applyUnchecked()
-	block := n.applyUnchecked(n.newBid(7, replaytest.KALCoin, 4_500, 9_000*unit))
-	require.ExpectedFailure(t, "RULES-8", len(block.Rejections) == 1 && block.Rejections[0].Reason == protocol.ReasonCustodyLimit)
-}

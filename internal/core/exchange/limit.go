@@ -141,6 +141,11 @@ func (x *executor) assessBid(bid *book.Order, coin protocol.AssetID, amount uint
 	getAccountHeld := func(asset protocol.AssetID) uint64 { return x.accounts.getBalance(bid.Account, asset).Held }
 	result.isWithinShare = x.limit.computeValue(getAccountHeld, coin, amount) <= x.limit.accountShare
 	result.heldValue = x.limit.computeValue(x.accounts.getTotalHeld, coin, amount)
+	if len(x.provisionalBids) > 0 {
+		held := x.sumAdmittedHeld()
+		held[coin] += amount
+		result.heldValue = x.limit.sumValues(&held)
+	}
 	if !bid.HasStop() {
 		result.marketExcess = x.computeMarketExcess(bid.Market, amount)
 	}
@@ -149,11 +154,12 @@ func (x *executor) assessBid(bid *book.Order, coin protocol.AssetID, amount uint
 }
 
 // admitBid returns why bid, which holds amount of coin, cannot rest. Otherwise it displaces the bids that
-// have to close for it. An admitted bid keeps the held value within the limit, so it never causes an eviction.
+// have to close for it. An admitted bid keeps the held value within the limit at the end of the block, so it never causes an eviction.
 func (x *executor) admitBid(bid *book.Order, coin protocol.AssetID, amount uint64) protocol.Reason {
 	assessment := x.assessBid(bid, coin, amount)
 	if !assessment.isWithinLimit && assessment.isWithinShare && x.rules.HasDisplacement && !bid.HasStop() {
-		assessment.isWithinLimit = x.tryDisplaceBids(bid, amount, assessment.marketExcess)
+		assessment.isWithinLimit = x.tryDisplaceBids(bid, amount, assessment.marketExcess) ||
+			(assessment.marketExcess == 0 && x.tryAdmitProvisionally(bid, amount))
 	}
 	switch {
 	case assessment.isAdmissible():

@@ -158,6 +158,9 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			convertASHToListed(genesis, 60*unit, basisPoints)
 			genesis.Parameters[protocol.NoticeBlocks] = 1
 		}
+		if drawFrom(t, "is on an EVM chain", false, false, false, true) {
+			replaytest.ConvertToEVM(genesis)
+		}
 		generator := operationGenerator{
 			T:      t,
 			prices: rapid.SampledFrom([]uint64{250, 333, 251, 270, 999, 1_005, 7}),
@@ -179,7 +182,7 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			models = append(models[:network.Height()], model)
 		}
 		checkOtherNodesAgree(t, network, models[0].triggerCount)
-		if drawFrom(t, "closes", false, false, true) {
+		if genesis.EVM == nil && drawFrom(t, "closes", false, false, true) { // A closing on an EVM chain needs payment reports.
 			compareClosing(t, network, &models[network.Height()])
 		}
 	})

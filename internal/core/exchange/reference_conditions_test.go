@@ -23,6 +23,14 @@ func (r *reference) applyConditionalOperation(sender ledger.Address, operation c
 	return r.applyOperation(sender, operation.Operation)
 }
 
+// mayPay reports whether the current operation of sender names payee in the form of the ledger.
+func (r *reference) mayPay(sender, payee ledger.Address) bool {
+	if r.genesis.EVM == nil {
+		return !r.conditions.NamesWallet
+	}
+	return r.conditions.NamesWallet || payee == sender
+}
+
 // setSwitch replaces r.hasSwitch instead of modifying it, because clones share it. No switch triggers during a test.
 func (r *reference) setSwitch(sender ledger.Address, request protocol.ScheduleCancelAll) bool {
 	hasSwitch := map[ledger.Address]bool{}
@@ -57,5 +65,6 @@ func (g operationGenerator) drawConditionalTransaction(network *testNetwork) (le
 		ExchangeID:        drawFrom(g.T, "exchange id", ownID, ownID, ownID, protocol.ExchangeID{}, protocol.ExchangeID{1}),
 		PlacementDeadline: protocol.NewPlacementDeadline(uint64(int64(network.NextTimestampMs())+clockErrorMs), 250),
 		NeedsSwitch:       drawFrom(g.T, "needs a switch", false, true),
+		NamesWallet:       drawFrom(g.T, "names a wallet", false, true),
 	}}
 }

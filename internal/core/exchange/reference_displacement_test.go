@@ -35,11 +35,66 @@ func (r *reference) recordRelease(order exchange.Order, amount uint64) {
 	}
 }
 
+// displacementMode says how much of a new bid counts as standing.
+type displacementMode int
+
+const (
+	countsTenthOfLimit displacementMode = iota
+	countsWholeBid
+	countsEveryBid
+)
+
+// computeAdmittedValue returns the value of the bids that count toward the limit during the block.
+func (r *reference) computeAdmittedValue() uint64 {
+	return r.computeHeldValue(r.selectOrders(func(order exchange.Order) bool { return !slices.Contains(r.provisionalBids, order.Sequence) }))
+}
+
+// admitProvisionally reports whether bid, which rests, may wait for the end of the block to displace others.
+func (r *reference) admitProvisionally(bid exchange.Order) bool {
+	from, amount := r.computeHold(bid)
+	isListedExcess := r.computeExcess(bid.Market, r.sumOtherBids(bid)+amount) > 0
+	restingCount := len(r.selectOrders(func(order exchange.Order) bool { return slices.Contains(r.provisionalBids, order.Sequence) }))
+	if trial := r.clone(); isListedExcess || amount <= r.computeTenth(from.Asset) || restingCount == 10 || !trial.displaceBids(bid, countsWholeBid) {
+		return false
+	}
+	r.provisionalBids = append(slices.Clip(r.provisionalBids), bid.Sequence)
+	return true
+}
+
+func (r *reference) sumOtherBids(bid exchange.Order) (amount uint64) {
+	for _, order := range r.listOtherBids(bid) {
+		if order.Market == bid.Market && !hasStop(order) {
+			amount += order.Price * order.Remaining
+		}
+	}
+	return amount / unit
+}
+
+func (r *reference) computeTenth(coin protocol.AssetID) uint64 {
+	bondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, coin)
+	return divideCeil((r.getCollateral()/10+1)*r.prices[bondMarket], unit)
+}
+
+func (r *reference) admitProvisionalBids() {
+	for _, sequence := range r.provisionalBids {
+		r.provisionalBids = r.provisionalBids[1:]
+		for _, bid := range r.selectOrders(func(order exchange.Order) bool { return order.Sequence == sequence }) {
+			endsSoon := bid.ExpiryTimeMs != 0 && bid.ExpiryTimeMs <= r.timestampMs+6_000
+			if r.computeAdmittedValue() > r.getCollateral() && (endsSoon || !r.displaceBids(bid, countsEveryBid)) {
+				r.removeOrder(bid)
+			}
+		}
+	}
+}
+
 // displaceBids restores the limit after bid has rested, or changes nothing and returns false.
-func (r *reference) displaceBids(bid exchange.Order) bool {
+func (r *reference) displaceBids(bid exchange.Order, mode displacementMode) bool {
 	before := r.clone()
 	from, amount := r.computeHold(bid)
 	amounts := make([]uint64, len(r.genesis.Markets))
+	if mode == countsEveryBid {
+		amounts[bid.Market], amount = bid.Price*bid.Remaining, 0
+	}
 	for _, order := range slices.DeleteFunc(r.listOtherBids(bid), hasStop) {
 		amounts[order.Market] += order.Price * order.Remaining
 	}
@@ -49,12 +104,12 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		return r.sumValues(held)
 	}
 	var excess uint64
-	if !hasStop(bid) {
+	if !hasStop(bid) && mode != countsEveryBid {
 		excess = r.computeExcess(bid.Market, amounts[bid.Market]/unit+amount)
 	}
 	displace := func(isSelected func(exchange.Order) bool) {
 		for _, order := range r.listOtherBids(bid) {
-			if (excess > 0 || r.computeHeldValue(r.orders) > r.getCollateral()) && isSelected(order) {
+			if (excess > 0 || r.computeAdmittedValue() > r.getCollateral()) && isSelected(order) {
 				r.removeOrder(order)
 				lowerExcess(&excess, order)
 				if !hasStop(order) {
@@ -81,7 +136,7 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		return false
 	}
 	for _, order := range slices.Backward(r.selectOrders(hasStop)) {
-		if takesDistant && order.Side == protocol.Buy && r.computeHeldValue(r.orders) > r.getCollateral() {
+		if takesDistant && order.Side == protocol.Buy && r.computeAdmittedValue() > r.getCollateral() {
 			r.removeOrder(order)
 		}
 	}
@@ -90,19 +145,21 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 		return takesDistant && order.Market != bid.Market && r.isDistant(order)
 	})
 	standing := r.standing
-	ownBondMarket, _ := r.genesis.FindPair(r.genesis.BondAsset, from.Asset)
-	tenth := divideCeil((r.getCollateral()/10+1)*r.prices[ownBondMarket], unit)
-	standing[from.Asset] += min(amount, tenth)
-	if r.sumValues(standing) > r.getCollateral() {
+	countedMax := r.computeTenth(from.Asset)
+	if mode == countsWholeBid {
+		countedMax = protocol.AmountMax
+	}
+	standing[from.Asset] += min(amount, countedMax)
+	if mode == countsEveryBid || r.sumValues(standing) > r.getCollateral() {
 		displace(isOutbid)
 	}
-	standing[from.Asset] += min(placedAmount+amount, tenth) - min(amount, tenth)
+	standing[from.Asset] += min(placedAmount+amount, countedMax) - min(amount, countedMax)
 	markets := []protocol.MarketID{0, 1, 2, 3, 4, 5}
 	slices.SortStableFunc(markets, func(a, b protocol.MarketID) int {
 		return cmp.Compare(getValue(b, 0)+getShare(a), getValue(a, 0)+getShare(b))
 	})
 	for _, fullest := range markets[:1+len(markets)-r.genesis.CountPrimaryMarkets()] {
-		if r.sumValues(standing) <= r.getCollateral() {
+		if mode != countsEveryBid && r.sumValues(standing) <= r.getCollateral() {
 			break
 		}
 		share := getShare(fullest)
@@ -118,14 +175,14 @@ func (r *reference) displaceBids(bid exchange.Order) bool {
 			}
 			surplus := marketAmount - min(marketAmount, shareAmount)
 			if order.Held > surplus {
-				missingAmount := divideCeil((r.computeHeldValue(r.orders)-r.getCollateral())*r.prices[bondMarket], unit)
+				missingAmount := divideCeil((r.computeAdmittedValue()-r.getCollateral())*r.prices[bondMarket], unit)
 				r.reduceBid(order, min(divideCeil(missingAmount*unit, order.Price), surplus*unit/order.Price))
 				amounts[fullest] -= min(amounts[fullest], order.Held*unit)
 			}
 			return order.Held <= surplus
 		})
 	}
-	if r.computeHeldValue(r.orders) > r.getCollateral() {
+	if r.computeAdmittedValue() > r.getCollateral() {
 		*r = before
 		return false
 	}

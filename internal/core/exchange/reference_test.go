@@ -35,6 +35,8 @@ type reference struct {
 	firstSequence uint64
 	// cohorts has the bids from before the previous block and those from before this one.
 	cohorts [2]referenceCohort
+	// provisionalBids has the sequence numbers of the bids that count toward the limit only from the end of the block.
+	provisionalBids []uint64
 	// standingBids and standingAsks have each market's worst best price between the block's operations.
 	standingBids, standingAsks [protocol.MarketsMax]uint64
 	// dueStops has the sequence numbers of the stops that have become due, and a block executes triggerCount of them.
@@ -141,9 +143,9 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	case protocol.IssueToken:
 		isAccepted = r.issueToken(sender, operation)
 	case protocol.Withdraw:
-		isAccepted = r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
+		isAccepted = r.mayPay(sender, operation.To) && r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
 	case protocol.TransferToken:
-		isAccepted = operation.To != sender && r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
+		isAccepted = operation.To != sender && r.mayPay(sender, operation.To) && r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
 		r.available[holding{operation.To, operation.Asset}] += operation.Amount
 	}
 	if !isAccepted {
@@ -329,7 +331,8 @@ func (r *reference) admitOrder(taker exchange.Order) bool {
 	ownOrders := r.selectOrders(func(order exchange.Order) bool { return order.Owner == taker.Owner })
 	accountShare := r.getCollateral() * r.genesis.Parameters[protocol.AccountShareBasisPoints] / protocol.BasisPointsPerUnit
 	if taker.Side == protocol.Buy &&
-		(r.computeHeldValue(ownOrders) > accountShare || (hasStop(taker) && r.computeHeldValue(r.orders) > r.getCollateral()) || !r.displaceBids(taker)) {
+		(r.computeHeldValue(ownOrders) > accountShare || (hasStop(taker) && r.computeAdmittedValue() > r.getCollateral()) ||
+			(!r.displaceBids(taker, countsTenthOfLimit) && !r.admitProvisionally(taker))) {
 		r.removeOrder(taker)
 		return false
 	}
@@ -468,6 +471,7 @@ func (r *reference) trimOrders() {
 func (r *reference) endBlock(prices [protocol.MarketsMax]uint64) {
 	r.triggerStops()
 	r.cancelOrders(func(order exchange.Order) bool { return order.ExpiryHeight == r.height })
+	r.admitProvisionalBids()
 	r.trimOrders()
 	r.prices = prices
 	bids := r.selectOrders(func(order exchange.Order) bool { return order.Side == protocol.Buy })

@@ -63,7 +63,7 @@ func TestMarketBuyTradesUntilItsBalanceEnds(t *testing.T) {
 	}
 }
 
-// RULES-4 and RULES-8: one block fills the limit, and bids a band above the takeable bids.
+// RULES-4 and RULES-8: one block fills the limit, bids a band above the takeable bids, and cancels that bid.
 func TestDisplacingNearBidsTakesNineTenthsOfTheLimitInTakeableBids(t *testing.T) {
 	for _, test := range []struct {
 		takeableCount, stopAmount uint64
@@ -81,7 +81,8 @@ func TestDisplacingNearBidsTakesNineTenthsOfTheLimitInTakeableBids(t *testing.T)
 			}
 			n.applyAccepted(transactions...)
 			n.applyUnchecked()
-			block := n.applyUnchecked(n.newBid(6, replaytest.KALCoin, 4_100, (39_990-1_000*test.takeableCount-test.stopAmount)*unit), n.newBid(7, replaytest.KALCoin, 4_500, 9_999*unit))
+			block := n.applyUnchecked(n.newBid(6, replaytest.KALCoin, 4_100, (39_990-1_000*test.takeableCount-test.stopAmount)*unit), n.newBid(7, replaytest.KALCoin, 4_500, 9_999*unit),
+				n.NewOperations(newNumberedAddress(7), protocol.CancelAll{Market: protocol.AllMarkets}))
 			return countClosed(block, protocol.ReasonDisplaced) > min(1, int(test.stopAmount))
 		})
 	}

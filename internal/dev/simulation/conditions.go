@@ -20,12 +20,14 @@ const (
 var extendedAttacks = []fault{
 	{"conditions", 5, (*simulation).sendConditions},
 	{"market_buys", 3, (*simulation).sendMarketBuys},
+	{"large_bids", 4, (*simulation).sendLargeBids},
 }
 
 func (s *simulation) isExtendedSeed() bool { return s.result.Seed >= extendedSeedMin }
 
 // sendConditions sends orders, replacements, ladders and swaps with conditions for some blocks, partly with a wrong clock, the id
-// of another exchange, or without the switch that they need. Forks and a stopped ledger make others late.
+// of another exchange, or without the switch that they need. Forks and a stopped ledger make others late. Some of its payments name an
+// EVM wallet, which this ledger must not pay.
 func (s *simulation) sendConditions(*node) {
 	account, tradeKey := s.network.TraderKey(traderCount+conditionAttacker), s.network.TraderKey(1)
 	market, ownID := requireValue(s.network.Exchange.FindMarket("ASH/USD")), protocol.ComputeExchangeID(s.network.Custody)
@@ -36,6 +38,7 @@ func (s *simulation) sendConditions(*node) {
 			ExchangeID:        drawElement(s, ownID, ownID, ownID, protocol.ExchangeID{}, protocol.ExchangeID{1}),
 			PlacementDeadline: protocol.NewDeadline(clockMs, 1+s.random.Uint64N(8*blockIntervalMs)),
 			NeedsSwitch:       s.drawPercent(40),
+			NamesWallet:       s.drawPercent(30),
 		}
 	}
 	drawPlacement := func() protocol.Operation {
@@ -53,6 +56,8 @@ func (s *simulation) sendConditions(*node) {
 	for offset := range s.random.Uint64N(10) {
 		s.scheduleAfter(offset*blockIntervalMs, func() {
 			other := drawElement[protocol.Operation](s, protocol.Withdraw{Amount: workload.Unit, To: account.Address()},
+				protocol.Withdraw{Amount: workload.Unit, To: tradeKey.Address()},
+				protocol.TransferToken{Asset: s.network.Exchange.BondAsset, Amount: workload.Unit, To: tradeKey.Address()},
 				protocol.ScheduleCancelAll{Height: s.ledger.Head().Height + 2 + s.random.Uint64N(3)},
 				protocol.ScheduleCancelAll{Deadline: protocol.NewDeadline(getClockMs(), 1+s.random.Uint64N(4*blockIntervalMs))})
 			for _, operation := range []protocol.Operation{other, drawPlacement(), drawPlacement()} {
@@ -87,6 +92,11 @@ func (c *checker) checkConditions() {
 		}
 	}
 	for _, rejection := range c.head.Rejections {
+		if rejection.Reason == protocol.ReasonInvalidRecipient {
+			if _, conditions := decodeCause(rejection.Cause); conditions.NamesWallet {
+				c.result.Counts["rejected_payments_to_a_wallet"]++
+			}
+		}
 		isLate := rejection.Reason == protocol.ReasonPlacementLate || rejection.Reason == protocol.ReasonSwitchNotSet
 		if !isLate && rejection.Reason != protocol.ReasonWrongExchange {
 			continue

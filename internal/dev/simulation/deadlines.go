@@ -63,6 +63,7 @@ func (c *checker) checkDeadlines() {
 	c.countStopsAndSwaps()
 	c.checkConditions()
 	c.checkMarketBuys()
+	c.countLateDisplacements()
 	timestampMs := c.head.Source.TimestampMs
 	for index := range c.head.Orders {
 		order := &c.head.Orders[index]

@@ -33,6 +33,10 @@ var extendedPlantedBugs = []plantedBug{
 		{"internal/core/exchange/conditions.go", "x.parameters[protocol.ExchangeIDRequired] == 0", "true"},
 	}},
 	{"orders_need_no_switch", `switch that it needs`, []edit{{"internal/core/exchange/conditions.go", "x.conditions.NeedsSwitch &&", "false &&"}}},
+	{"wallet_is_paid_on_the_simulated_ledger", `lacks the form of this ledger`, []edit{
+		{"internal/core/exchange/conditions.go", "return x.chainID.IsEVM()", "return true"},
+	}},
+	{"provisional_bids_displace_nothing", `neither a price nor the limit`, []edit{{"internal/core/exchange/apply.go", "x.admitProvisionalBids()", ""}}},
 	{"late_replacement_keeps_its_order", `late replacement`, []edit{{"internal/core/exchange/order_replacement.go", "x.closeOrder(slot, reason)", ""}}},
 }
 

@@ -203,6 +203,9 @@ func (a *Auditor) auditLimit(events *event.Block) {
 	a.recordSealedBatches(events.Sealed)
 	a.checkBondsLocked()
 	a.checkLimit()
+	if a.Prices.ByCoin == previous.ByCoin && a.Custody.computeCollateral() >= previousCollateral {
+		a.checkNoEviction(events)
+	}
 	a.checkStake()
 	if a.getRules().hasGuarantees {
 		a.checkStaleGrowth(&previous, &previousHeld, previousCollateral)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/payout"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -111,6 +112,15 @@ func (a *Auditor) checkLimit() {
 	if collateral > 0 {
 		ratio, _ := new(big.Rat).Quo(heldValue, limit).Float64()
 		a.Evidence.P1.HeldToLimitRatioMax = max(a.Evidence.P1.HeldToLimitRatioMax, ratio)
+	}
+}
+
+// checkNoEviction checks that new bids have displaced others, or were closed, in a block that kept the prices and the limit.
+// A rotation can raise the limit for its block's bids before an election lowers it again.
+func (a *Auditor) checkNoEviction(events *event.Block) {
+	if count := a.getHead().EvictedOrderCount; count > 0 && a.getRegistry().Rules().CountsOnlyRemainingBids &&
+		!slices.ContainsFunc(events.Executed, (*payout.Batch).IsRotation) {
+		a.addViolation(PromiseLimit, "%d bids were evicted, although neither a price nor the limit fell", count)
 	}
 }
 

@@ -1,0 +1,62 @@
+package exchange_test
+
+import (
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// RULES-8: the limit is 40,000 COIN, 32 takeable bids hold 1,000 each, and a bid a band above them needs 9,000.
+func TestLargeBetterBidDisplacesNearBidsAtTheEndOfItsBlock(t *testing.T) {
+	bidder, maker, other := newNumberedAddress(7), newNumberedAddress(4), newNumberedAddress(6)
+	largeBid := protocol.PlaceOrder{ID: 1, Price: 4_500, Quantity: 2_000 * unit}
+	type result struct {
+		IsResting                      bool
+		DisplacedCount, RejectionCount int
+	}
+	newBlock := func(sender ledger.Address, operations ...protocol.Operation) func(*testNetwork) *event.Block {
+		return func(n *testNetwork) *event.Block {
+			return n.applyUnchecked(n.NewOperations(bidder, largeBid), n.NewOperations(sender, operations...))
+		}
+	}
+	for name, test := range map[string]struct {
+		applyBlock func(*testNetwork) *event.Block
+		expected   result
+	}{
+		"it stays":                 {newBlock(other, protocol.NoOp{}), result{true, 1, 0}},
+		"it is cancelled":          {newBlock(bidder, protocol.CancelOrder{ID: 1}), result{false, 0, 0}},
+		"half of it is filled":     {newBlock(other, newAsk(1, 4_500, 1_000*unit)), result{true, 0, 0}},
+		"a maker requotes":         {newBlock(maker, protocol.CancelOrder{ID: 4}, protocol.PlaceOrder{ID: 4, Price: 4_000, Quantity: 250 * unit}), result{true, 1, 0}},
+		"another takes the room":   {newBlock(other, protocol.PlaceOrder{Price: 4_100, Quantity: 1_950 * unit}), result{true, 9, 0}},
+		"its switch is due next":   {newBlock(bidder, protocol.ScheduleCancelAll{Height: 4}), result{false, 1, 0}},
+		"its switch is due later":  {newBlock(bidder, protocol.ScheduleCancelAll{Height: 5}), result{true, 1, 0}},
+		"another is within a band": {newBlock(other, protocol.PlaceOrder{Price: 4_100, Quantity: 2_000 * unit}), result{true, 1, 1}},
+		"it expires in this block": {func(n *testNetwork) *event.Block {
+			bid := largeBid
+			bid.ExpiryHeight = 3
+			return n.applyUnchecked(n.NewOperations(bidder, bid))
+		}, result{false, 0, 0}},
+		"its deadline is next": {func(n *testNetwork) *event.Block {
+			bid := largeBid
+			bid.Deadline = protocol.NewDeadline(n.NextTimestampMs()-10_000, 11_000)
+			return n.applyUnchecked(n.NewOperations(bidder, bid))
+		}, result{false, 1, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, setCollateral(newFundedGenesis(8, newNumberedAddress), 10_000*unit))
+			transactions := []ledger.IncludedTransaction{n.NewOperations(newNumberedAddress(0), newAsk(100, 4_600, 10*unit))}
+			for index := range 32 {
+				transactions = append(transactions, n.NewOperations(newNumberedAddress(index%5), protocol.PlaceOrder{ID: uint64(index), Price: 4_000, Quantity: 250 * unit}))
+			}
+			n.applyAccepted(transactions...)
+			n.applyUnchecked()
+			block := test.applyBlock(n)
+			_, isResting := n.chain.State().GetOrder(bidder, 1)
+			require.Equal(t, test.expected, result{isResting, countClosed(block, protocol.ReasonDisplaced), len(block.Rejections)})
+			require.Equal(t, 0, countClosed(block, protocol.ReasonEvicted))
+		})
+	}
+}
