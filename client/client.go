@@ -104,9 +104,6 @@ type connections struct {
 }
 
 func (c *connections) getHeads(networkID ledger.Hash, verifier *proof.Verifier) *verify.Heads {
-	if verifier == nil {
-		return verify.NewHeads(nil)
-	}
 	heads, _ := c.heads.LoadOrStore(networkID, verify.NewHeads(verifier))
 	return heads.(*verify.Heads)
 }

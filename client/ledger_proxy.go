@@ -26,9 +26,6 @@ func (c *Client) NewLedgerProxy(network *api.Network) Ledger {
 	return ledgerProxy{client: c, network: network}
 }
 
-// NewRelay is the former name of NewLedgerProxy.
-func (c *Client) NewRelay(network *api.Network) Ledger { return c.NewLedgerProxy(network) }
-
 func (r ledgerProxy) GetInfo(ctx context.Context) (ledger.Info, error) {
 	status, err := r.client.GetStatus(ctx)
 	if err != nil {

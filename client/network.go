@@ -99,16 +99,10 @@ func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
 	return network, nil
 }
 
-// verifyNetwork overwrites the fields of network that its descriptor holds. The Verifier is nil for a node of 5461ec3, which has none.
+// verifyNetwork overwrites the fields of network that its descriptor holds.
 func (c *Client) verifyNetwork(network *api.Network) (*proof.Verifier, error) {
 	if len(network.Descriptor) == 0 {
-		if !c.acceptsNodeWord() || network.ChainID.IsEVM() {
-			return nil, fmt.Errorf("%w: the node is of a release without network ids, so nothing shows that it serves network %s", ErrOutdatedRules, c.networkID)
-		}
-		if err := network.Catalog.Validate(); err != nil {
-			return nil, fmt.Errorf("node returned an invalid catalog: %w", err)
-		}
-		return nil, nil
+		return nil, fmt.Errorf("%w: the node has no network id; upgrade it to 0.5.0 or later", ErrOutdatedRules)
 	}
 	id := cmp.Or(c.networkID, network.NetworkID)
 	verifier, err := proof.OpenNetwork(id, network.Descriptor, c.handoverProof, network.SignedHead)
@@ -136,7 +130,7 @@ func (c *Client) checkNetworkIDKnown(network *api.Network) error {
 // checkReceiptsAvailable returns an error if operations need a receipt that the Trader could not verify.
 func (t *Trader) checkReceiptsAvailable(ctx context.Context, operations []ledger.Operation) error {
 	switch {
-	case !t.options.requiresReceipts() && !verify.HasPayment(operations):
+	case !t.options.RequireReceipts && !verify.HasPayment(operations):
 		return nil
 	case !t.client.acceptsNodeWord():
 		return t.checkRulesVersion(ctx, ReceiptRulesVersion, "a verified payment")

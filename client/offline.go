@@ -51,7 +51,7 @@ func (c *Client) connectTrader(ctx context.Context, keyAddress ledger.Address, o
 	if options.Confirmation > ConfirmSubmitted {
 		return nil, fmt.Errorf("options.Confirmation is %d, expected ConfirmFinal, ConfirmIncluded or ConfirmSubmitted", options.Confirmation)
 	}
-	if options.requiresReceipts() {
+	if options.RequireReceipts {
 		options.Confirmation = ConfirmFinal
 	}
 	retrying := *c
@@ -60,7 +60,7 @@ func (c *Client) connectTrader(ctx context.Context, keyAddress ledger.Address, o
 	if err != nil {
 		return nil, err
 	}
-	if options.requiresReceipts() && network.ChainID.IsEVM() && c.evmEndpoint == nil {
+	if options.RequireReceipts && network.ChainID.IsEVM() && c.evmEndpoint == nil {
 		return nil, fmt.Errorf("options.RequireReceipts: %w", ErrEVMEndpointRequired)
 	}
 	info := ledger.Info{ChainID: network.ChainID, BlockIntervalMs: network.BlockIntervalMs}

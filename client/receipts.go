@@ -68,7 +68,7 @@ func (s *Sender) fetchQueuedReceipt(
 			break
 		}
 	}
-	if nodepool.HasCode(err, api.CodeNoReceipt) || IsNotFound(err) { // A node of 5461ec3 lacks the route.
+	if nodepool.HasCode(err, api.CodeNoReceipt) || IsNotFound(err) {
 		return nil, fmt.Errorf("%w: %s", errNoReceipt, err.Error())
 	} else if err != nil {
 		return nil, err
@@ -141,7 +141,7 @@ func (s *Sender) verifyClaim(e *entry, node int, claim submit.Verdict, claimed *
 func (s *Sender) proveOutcome(
 	ctx context.Context, index int, query proof.Query, result *proof.Result, claimed *api.TransactionLookup, reportDelay func(api.Settlement),
 ) (*api.TransactionLookup, error) {
-	evidence := s.newEvidence(ctx, result, claimed, s.options.requiresReceipts())
+	evidence := s.newEvidence(ctx, result, claimed, s.options.RequireReceipts)
 	switch lacksReceipts, err := s.completeEvidence(ctx, index, query, evidence, reportDelay); {
 	case err == nil:
 		return evidence.BuildOutcome(), nil

@@ -72,11 +72,7 @@ type SenderOptions struct {
 	// that the Sender has seen become final, or is 0. A program that bounds the numbers there knows after a crash which may still
 	// execute. An error fails the request unsent. It must not call the Sender or modify transaction.
 	ReserveSequence func(transaction *ledger.Transaction, finalSequence uint64) error
-	// ConfirmOnSecondNode is the former name of RequireReceipts.
-	ConfirmOnSecondNode bool
 }
-
-func (o *SenderOptions) requiresReceipts() bool { return o.RequireReceipts || o.ConfirmOnSecondNode }
 
 // SenderStats counts a Sender's transactions.
 type SenderStats struct {
@@ -165,12 +161,10 @@ func newSender(ctx context.Context, base Ledger, info ledger.Info, options Sende
 			return nil, err
 		}
 		s.client, s.network, s.heads = &nodes, &network, nodes.connections.getHeads(network.NetworkID, s.verifier)
-		if s.catalog = protocol.NewLatestCatalog(&network.Catalog); s.verifier != nil {
-			s.verifier = s.heads.GetVerifier()
-			s.verifier.LearnHandovers(nodes.handoverProof)
-			s.verifier.LearnHandovers(network.SignedHead)
-			s.catalog = nodes.getLatestCatalog(network.NetworkID, s.verifier)
-		}
+		s.verifier = s.heads.GetVerifier()
+		s.verifier.LearnHandovers(nodes.handoverProof)
+		s.verifier.LearnHandovers(network.SignedHead)
+		s.catalog = nodes.getLatestCatalog(network.NetworkID, s.verifier)
 		s.rulesVersion = nodes.connections.streams.GetRulesVersion(network.NetworkID)
 		s.rulesVersion.Observe(getRulesVersion(&network), network.Stale)
 		nodes.caller.ObserveHead = s.heads.Observe

@@ -186,7 +186,7 @@ func (e *entry) describeUnconfirmed(reason submit.UnconfirmedReason) error {
 func (s *Sender) recordProgress(e *entry, stage api.Stage, outcome *api.TransactionLookup) {
 	e.markAttempted()
 	e.claimed, e.mayBeHeld = outcome, stage != submit.StageBusy
-	if outcome != nil && !s.options.requiresReceipts() {
+	if outcome != nil && !s.options.RequireReceipts {
 		e.submission.markIncluded(outcome.Inclusion.Height)
 	}
 	if e.call == nil || stage == submit.StageBusy {

@@ -74,7 +74,7 @@ func (e *entry) getLane() submit.Lane {
 }
 
 func (s *Sender) needsReceipt(operations []ledger.Operation) bool {
-	return s.client != nil && (s.options.requiresReceipts() || verify.HasPayment(operations))
+	return s.client != nil && (s.options.RequireReceipts || verify.HasPayment(operations))
 }
 
 // newEntry takes a nil key for a transaction that was signed elsewhere.

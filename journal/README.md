@@ -130,6 +130,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [evm-relay-certificates.md](evm-relay-certificates.md): which pending copies of a batch a relay believes, and what the others cost
 - [evm-relay-fees.md](evm-relay-fees.md): who pays for gas, replacement, and duplicate batches
 - [header-upgrade.md](header-upgrade.md): switching a running ledger to header version 2
+- [release-4-compatibility.md](release-4-compatibility.md): what was deleted of the code for 0.4.0, and what stays
 
 ## Verification
 

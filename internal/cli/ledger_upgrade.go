@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -25,8 +24,8 @@ func newLedgerUpgradeCommand() *cobra.Command {
 		Use:   "upgrade",
 		Short: "Switch a running ledger to header version 2",
 		Long: `Switch a running ledger to header version 2, which receipts and rules version 5 need. It cannot be undone,
-and earlier releases cannot read the new blocks. So it refuses while a replica, a mirror, a signer or another
-follower runs such a release. It reads only the producer key from --dir, and the signers' releases from --node.`,
+and releases before 0.5.0 cannot read the new blocks. So it refuses until every signer has announced a
+later release. It reads only the producer key from --dir, and the signers' releases from --node.`,
 		Example: "  kaldera ledger upgrade --dir ledger --node https://node.example.com",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -48,13 +47,11 @@ follower runs such a release. It reads only the producer key from --dir, and the
 			}
 			if head.Version() == ledger.Version1 && !isForced && len(details.PriorityAccounts) > 0 {
 				if err := checkSignerReleases(command, details.ChainID); err != nil {
-					return addHint(err, "name a live node with --node; --force also leaves behind every node and mirror that is not upgraded")
+					return addHint(err, "name a live node with --node; --force skips this check")
 				}
 			}
 			block, err := ledgerClient.UpgradeHeaders(command.Context(), ledgerapi.SignUpgradeRequest(details.ChainID, producerKey, isForced))
-			if errors.Is(err, ledger.ErrNotFound) {
-				return addHint(err, "a replica runs an earlier release; upgrade all replicas first")
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			return printResult(command, block, func(output io.Writer) {
@@ -65,11 +62,11 @@ follower runs such a release. It reads only the producer key from --dir, and the
 	addLedgerURLsFlag(command, &ledgerURLs)
 	addLedgerDirectoryFlag(command, &directory)
 	command.Flags().StringSlice("node", []string{client.DefaultNodeURL}, "API `URL` of a node of the ledger's exchange")
-	command.Flags().BoolVar(&isForced, "force", false, "stop the nodes and mirrors of earlier releases until they are upgraded")
+	command.Flags().BoolVar(&isForced, "force", false, "do not wait for the signers to announce their releases")
 	return command
 }
 
-// checkSignerReleases finds the signers that the ledger cannot see, because they are stopped or get their blocks from peers.
+// checkSignerReleases finds the signers that may be unable to read header version 2.
 // A node can decode the headers of the rules version that it announces.
 func checkSignerReleases(command *cobra.Command, chainID ledger.ChainID) error {
 	nodes, err := newNodeClient(command)

@@ -64,16 +64,14 @@ func (r *reportRunner) runStep(input func()) {
 		})
 	}
 	for _, message := range output.Messages {
-		if r.steps.transport.GetProtocolVersion(message.To) >= peer.ResumptionProtocolVersion {
-			r.steps.transport.Send(message.To, append([]byte{peer.KindResumption}, message.Payload...))
-		}
+		r.steps.transport.Send(message.To, append([]byte{peer.KindResumption}, message.Payload...))
 	}
 }
 
 func (r *reportRunner) queryProposal(ctx context.Context, endpoint ledgerapi.Client) {
 	ctx = ledgerhttp.WithSigningKeys(ctx, r.keys)
 	status, err := endpoint.GetResumeStatus(ctx)
-	// A ledger of release 5461ec3 lacks the route, and waits for each signer's heads instead.
+	// An endpoint that cannot name a proposal, as when it cannot reach the proposer, still gets the heads.
 	_, isRefused := errors.AsType[*ledgerhttp.StatusError](err)
 	// A ledger that runs while the node gets no block may have abandoned a handover. It repeats one that it is shown.
 	if handovers, _ := r.producer.GetFinal(); isRefused || (err == nil && status.Proposal == nil && handovers.Len() > 0) {

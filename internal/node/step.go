@@ -129,9 +129,7 @@ func (r *stepRunner) dispatchOutput(output controller.Output) {
 		r.transport.Send(message.To, append([]byte{peer.KindRelay}, message.Payload...))
 	}
 	for _, message := range output.DistanceMessages {
-		if r.transport.GetProtocolVersion(message.To) >= peer.ResumptionProtocolVersion {
-			r.transport.Send(message.To, append([]byte{peer.KindDistance}, message.Payload...))
-		}
+		r.transport.Send(message.To, append([]byte{peer.KindDistance}, message.Payload...))
 	}
 	for _, address := range output.AccountQueries {
 		r.startTask(func(ctx context.Context) { r.queryAccount(ctx, address) })

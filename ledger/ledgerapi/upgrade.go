@@ -8,13 +8,13 @@ import (
 const (
 	// UpgradePath is the route that switches a ledger to header version 2.
 	UpgradePath = "/v1/upgrade"
-	// HeaderV2Parameter in the query of a block stream says that its reader can decode header version 2.
+	// HeaderV2Parameter in the query of a block stream says that its reader can decode header version 2. Only a ledger of 0.5.0 reads it.
 	HeaderV2Parameter = "header_v2"
 )
 
 // UpgradeRequest is the body of a POST to UpgradePath. Only the holder of the producer key can make one.
 type UpgradeRequest struct {
-	// IsForced ignores the followers that cannot decode the new headers. It never ignores a replica.
+	// IsForced makes a ledger of 0.5.0 ignore the followers that cannot decode the new headers. A later one only logs it.
 	IsForced  bool             `json:"is_forced"`
 	Signature ledger.Signature `json:"signature"`
 }

@@ -57,15 +57,14 @@ type Mirror struct {
 	config   Config
 	upstream *ledgerhttp.Client
 	// upstreams holds a client for each URL of upstream.
-	upstreams    atomic.Pointer[[]*ledgerhttp.Client]
-	genesis      ledgerapi.Details
-	producer     *ledger.ProducerKeys
-	directory    *datadir.Directory
-	feed         *feed.Feed
-	pruner       *pruning.Pruner
-	requests     *httpapi.RequestTracker
-	timings      *feed.Timings
-	oldFollowers blockserver.OldFollowers
+	upstreams atomic.Pointer[[]*ledgerhttp.Client]
+	genesis   ledgerapi.Details
+	producer  *ledger.ProducerKeys
+	directory *datadir.Directory
+	feed      *feed.Feed
+	pruner    *pruning.Pruner
+	requests  *httpapi.RequestTracker
+	timings   *feed.Timings
 	// connection ends when the mirror stops receiving the upstream's blocks. If its cause is httpapi.ErrLeaderLost, the mirror
 	// is making its first attempt to reconnect.
 	connection    wait.Value[context.Context]
@@ -189,7 +188,7 @@ func (m *Mirror) Handler() http.Handler {
 	routes, scheduler := http.NewServeMux(), egress.NewScheduler(false)
 	encoder := blockserver.NewEncoder(m.rebuildShards, func() ledger.Profile { return m.genesis.Profile }, m.timings, m.config.Logger)
 	blocks := blockserver.NewRoutes(m.feed, encoder, scheduler)
-	routes.HandleFunc("GET /v1/blocks", m.oldFollowers.TrackStreams(m.requireUpstream(blocks.ServeStream)))
+	routes.HandleFunc("GET /v1/blocks", m.requireUpstream(blocks.ServeStream))
 	routes.HandleFunc("GET /v1/blocks/{height}", func(writer http.ResponseWriter, request *http.Request) {
 		if m.isContradicted.Load() {
 			httpapi.WriteError(writer, httpapi.WithStatus(errOtherChain, http.StatusServiceUnavailable))

@@ -35,7 +35,6 @@ func (m *Mirror) Run(ctx context.Context) error {
 	defer tasks.Wait()
 	tasks.Go(func() { (&upstreamFailback{mirror: m}).run(ctx) })
 	tasks.Go(func() { m.refreshSignerKeys(ctx) })
-	tasks.Go(func() { m.reportOldFollowers(ctx) })
 	tasks.Go(func() { m.maintainRestoreFiles(ctx) })
 	tasks.Go(func() { m.copyEarlierHeaders(ctx) })
 	tasks.Go(func() { m.pruner.Run(ctx) })

@@ -101,7 +101,7 @@ func (g *Group) runRemovalAnnouncements(ctx context.Context) error {
 		if _, isMember := members.FindAddress(g.Peers.GetAddress()); !isMember {
 			continue
 		}
-		path := g.buildStatusPath(consensus.Announcement{Members: members})
+		path := buildStatusPath(consensus.Announcement{Members: members})
 		roundContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		var requests sync.WaitGroup
 		for _, address := range members.RemovedAddresses {

@@ -25,7 +25,6 @@ const (
 	barrierPath           = "/raft/barrier"
 	tailPath              = "/raft/tail"
 	tailQuery             = "index=%d&term=%d"
-	incarnationQuery      = "index=%d&incarnation=%d"
 	announcementParameter = "announcement"
 	tailBytesMax          = 1 << 30
 	statusTimeout         = 2 * time.Second
@@ -38,28 +37,24 @@ type remoteReplicas struct{ *Group }
 type timedStatus struct {
 	consensus.Status
 	// TimeMs is the sender's wall clock.
-	TimeMs int64 `json:"time_ms"`
-	// HasAppliedEntry is always set. Without it, a replica of release 5461ec3 assumes that this one stores no incarnations.
-	HasAppliedEntry bool `json:"has_applied_entry"`
-	IsDiskLow       bool `json:"is_disk_low,omitempty"`
+	TimeMs    int64 `json:"time_ms"`
+	IsDiskLow bool  `json:"is_disk_low,omitempty"`
 }
 
 func (r remoteReplicas) fetchJSON(ctx context.Context, index int, path string, result any) error {
 	return r.Peers.Fetch(ctx, index, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(result) })
 }
 
-func (g *Group) buildStatusPath(announcement consensus.Announcement) string {
+func buildStatusPath(announcement consensus.Announcement) string {
 	announcement.Members.RemovedAddresses = nil // The recipient needs only the members.
-	// Release 5461ec3 reads only incarnationQuery.
-	encoded, _ := json.Marshal(announcement) // No field can fail to encode.
-	return fmt.Sprintf(statusPath+"?"+incarnationQuery, g.Peers.Index, announcement.Incarnations[g.Peers.Index]) +
-		"&" + url.Values{announcementParameter: {string(encoded)}}.Encode()
+	encoded, _ := json.Marshal(announcement)    // No field can fail to encode.
+	return statusPath + "?" + url.Values{announcementParameter: {string(encoded)}}.Encode()
 }
 
 func (r remoteReplicas) QueryStatuses(
 	ctx context.Context, recipients []ledgerapi.Replica, announcement consensus.Announcement,
 ) (statuses []consensus.Status, err error) {
-	path := r.buildStatusPath(announcement)
+	path := buildStatusPath(announcement)
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
@@ -71,6 +66,8 @@ func (r remoteReplicas) QueryStatuses(
 			queryErr := r.Peers.FetchAddress(ctx, recipient.Address, path, func(body io.Reader) error { return json.NewDecoder(body).Decode(&status) })
 			if queryErr == nil && status.Index != index {
 				queryErr = fmt.Errorf("replica %s has index %d, expected %d", recipient.Address, status.Index, index)
+			} else if queryErr == nil && len(status.Memberships) == 0 {
+				queryErr = fmt.Errorf("replica %s reports no membership; upgrade it to 0.5.0 first", recipient.Address)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -104,16 +101,15 @@ func (r remoteReplicas) FetchTail(ctx context.Context, index int, previous store
 
 func (g *Group) serveStatus(writer http.ResponseWriter, request *http.Request) {
 	var announcement consensus.Announcement
-	_ = json.Unmarshal([]byte(request.URL.Query().Get(announcementParameter)), &announcement) // Release 5461ec3 sends none.
-	var index, incarnation uint64
-	if _, err := fmt.Sscanf(request.URL.RawQuery, incarnationQuery, &index, &incarnation); err == nil && index < consensus.IndexCount {
-		announcement.Incarnations[index] = incarnation
+	if err := json.Unmarshal([]byte(request.URL.Query().Get(announcementParameter)), &announcement); err != nil {
+		httpserve.WriteError(writer, http.StatusBadRequest, "the query has no valid announcement; a replica before 0.5.0 sends none")
+		return
 	}
 	if err := g.storage.ReceiveAnnouncement(announcement); err != nil {
 		httpserve.WriteError(writer, http.StatusInternalServerError, err.Error())
 		return
 	}
-	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli(), true, g.Disk.GetUsage().IsLow})
+	httpserve.WriteJSON(writer, http.StatusOK, timedStatus{g.storage.GetStatus(), time.Now().UnixMilli(), g.Disk.GetUsage().IsLow})
 }
 
 func (g *Group) serveBarrier(writer http.ResponseWriter, _ *http.Request) {

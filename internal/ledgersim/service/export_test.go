@@ -64,11 +64,6 @@ func (p *Producer) LearnSignersTime(ctx context.Context) bool { return p.replica
 
 func (p *Producer) ComputeBlockTime() time.Time { return p.replica.computeBlockTime() }
 
-// AdvanceUptime must precede every request for an upgrade.
-func (p *Producer) AdvanceUptime(duration time.Duration) {
-	p.replica.startTime = p.replica.startTime.Add(-duration)
-}
-
 func (p *Producer) SuggestLeader(index int) { p.replica.group.SuggestLeaders([]int{index}) }
 
 // GetLedger returns the ledger in memory, which each replay from the snapshot replaces.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
@@ -15,6 +16,8 @@ import (
 
 // nextKeyPath is served to replicas. The secret key itself never crosses the network, where the old key could read it.
 const nextKeyPath = "/replica/next-key"
+
+const nextKeyTimeout = 3 * time.Second
 
 // getNextKey loads the next key, and returns its public key, or zero without one.
 func (r *replica) getNextKey(*http.Request) (publicKey ledger.PublicKey, _ error) {
@@ -104,7 +107,7 @@ func (r *replica) checkNextKey(ctx context.Context, member ledgerapi.Replica, ex
 	if member.Index == r.peers.Index {
 		actual, err = r.getNextKey(nil)
 	} else {
-		ctx, cancel := context.WithTimeout(ctx, followersTimeout)
+		ctx, cancel := context.WithTimeout(ctx, nextKeyTimeout)
 		defer cancel()
 		err = r.peers.Fetch(ctx, member.Index, nextKeyPath, func(body io.Reader) error { return json.NewDecoder(body).Decode(&actual) })
 	}

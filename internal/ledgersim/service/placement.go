@@ -70,7 +70,7 @@ func (r *replica) getDistances(*http.Request) (consensus.Distances, error) {
 	return consensus.Distances{Replicas: r.group.MeasurePaths(), Signers: r.credentials.ListRoundTrips(time.Now())}, nil
 }
 
-// fetchDistances numbers the replicas by their positions in voters. It leaves the zero value for one that does not answer, or that has release 5461ec3.
+// fetchDistances numbers the replicas by their positions in voters. It leaves the zero value for one that does not answer.
 func (r *replica) fetchDistances(ctx context.Context, voters []int) []consensus.Distances {
 	ctx, cancel := context.WithTimeout(ctx, placementInterval)
 	defer cancel()

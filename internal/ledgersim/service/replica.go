@@ -41,7 +41,6 @@ type replica struct {
 	encoder      *blockserver.Encoder
 	clockCheck   clockCheck
 	genesisState genesisState
-	oldFollowers blockserver.OldFollowers
 	stats        statsRecorder
 	state        ledgerState
 	// chainLifetime ends when a read of the stored chain finds corrupt data.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kaldera-market/kaldera/internal/ledgersim/blockserver"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
@@ -15,15 +14,8 @@ import (
 	"github.com/kaldera-market/kaldera/ledger/ledgerhttp"
 )
 
-func requestUpgrade(t *testing.T, client *ledgerhttp.Client, isForced bool) (ledger.BlockRef, error) {
-	return client.UpgradeHeaders(t.Context(), ledgerapi.SignUpgradeRequest(ledgertest.ChainID, ledgertest.NewProducerKey(), isForced))
-}
-
-func expectUpgradeRefusal(t *testing.T, client *ledgerhttp.Client, isForced bool, expected string) {
-	t.Helper()
-	_, err := requestUpgrade(t, client, isForced)
-	servicetest.ExpectStatusCode(t, err, http.StatusConflict)
-	require.ErrorContains(t, err, expected)
+func requestUpgrade(t *testing.T, client *ledgerhttp.Client) (ledger.BlockRef, error) {
+	return client.UpgradeHeaders(t.Context(), ledgerapi.SignUpgradeRequest(ledgertest.ChainID, ledgertest.NewProducerKey(), false))
 }
 
 // listIntervals returns the IntervalMs of each block from 1 to lastHeight.
@@ -40,13 +32,8 @@ func TestUpgradeSurvivesRestartsAndForksAndReachesAMirror(t *testing.T) {
 	f.ProduceBlocks(2)
 	f.RestartServer()
 	f.ProduceBlocks(1)
-	expectUpgradeRefusal(t, f.Client, false, "has just started")
-
-	f.RestartServer()
-	f.AdvanceUptime(blockserver.OldFollowerMemory)
-	servicetest.SubscribeToBlocks(t, f.Client, 3).ExpectBlocks(0, 3, 3) // A follower of this release is no obstacle.
-	first := require.Value(requestUpgrade(t, f.Client, false))
-	require.Equal(t, first, require.Value(requestUpgrade(t, f.Client, false)))
+	first := require.Value(requestUpgrade(t, f.Client))
+	require.Equal(t, first, require.Value(requestUpgrade(t, f.Client)))
 	require.Equal(t, []uint64{0, 0, 0, 250}, listIntervals(t, f.Client, first.Height))
 
 	f.Config.BlockInterval = 500 * time.Millisecond
@@ -70,7 +57,7 @@ func TestUpgradeNeedsTheProducersSignature(t *testing.T) {
 	require.Equal(t, []uint64{0}, listIntervals(t, f.Client, f.ProduceBlocks(1).Height))
 }
 
-func TestUpgradeWaitsForEveryReplicaAndItsFollowers(t *testing.T) {
+func TestUpgradeThroughAFollowerSurvivesAFailover(t *testing.T) {
 	t.Parallel()
 	config := service.Config{IsManual: true}
 	config.Membership.ElectionWaitTimeout = servicetest.HangTimeout
@@ -79,22 +66,8 @@ func TestUpgradeWaitsForEveryReplicaAndItsFollowers(t *testing.T) {
 	f := &replicaFixture{single, ledgertest.NewReplicaSet(t, single.Directory, 3, config), []int{0, 1, 2}}
 	f.Start(f.indexes...)
 	leader, followers := f.waitForRoles()
-	for _, server := range f.Servers {
-		server.AdvanceUptime(blockserver.OldFollowerMemory)
-	}
 	client := f.Servers[followers[0]].Client
-	oldStream, err := http.Get(f.Servers[followers[1]].URL + "/v1/blocks?from=0")
-	require.NoError(t, err)
-	defer oldStream.Body.Close()
-	expectUpgradeRefusal(t, client, false, "127.0.0.1 follows replica")
-
-	f.Stop(followers[1])
-	f.WaitForLeader(leader, followers[0])
-	expectUpgradeRefusal(t, client, true, "is stopped or runs an earlier release")
-
-	f.Start(followers[1])
-	leader, followers = f.waitForRoles()
-	require.Value(requestUpgrade(t, client, true))
+	require.Value(requestUpgrade(t, client))
 	f.Stop(leader)
 	f.useReplica(f.WaitForLeader(followers...))
 	require.Equal(t, []uint64{ledger.DefaultIntervalMs, ledger.DefaultIntervalMs}, listIntervals(t, f.Client, f.ProduceBlocks(1).Height))

@@ -24,15 +24,12 @@ const (
 	KindDistance   byte = 6
 )
 
-// ResumptionProtocolVersion adds KindResumption and KindDistance. A node of the previous version closes a connection that carries them.
-const ResumptionProtocolVersion = 5
-
-// RegionalShardProtocolVersion adds regional shards to KindDelivery, in the same way.
+// RegionalShardProtocolVersion adds regional shards to KindDelivery. A node of the previous version closes a connection that carries them.
 const RegionalShardProtocolVersion = 6
 
 const (
-	// messageProtocolVersionMin is the newest version of release 5461ec3. The handshake with an older peer fails.
-	messageProtocolVersionMin = 4
+	// messageProtocolVersionMin is the newest version of release 699c950e. The handshake with an older peer fails.
+	messageProtocolVersionMin = 5
 	messageProtocolVersionMax = RegionalShardProtocolVersion
 	streamProtocolVersion     = 1
 )

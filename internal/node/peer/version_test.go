@@ -19,8 +19,8 @@ func TestConnectionUsesTheNewestCommonProtocolVersion(t *testing.T) {
 	for _, old := range []*testNode{oldDialer, oldAcceptor} {
 		restricted := *old.credentials.Load()
 		// The index of a name gives its version.
-		restricted.messageProtocols = slices.Repeat([]string{"unknown"}, messageProtocolVersionMax-4)
-		for version := 4; version >= 1; version-- { // These are the versions of the previous release.
+		restricted.messageProtocols = slices.Repeat([]string{"unknown"}, messageProtocolVersionMax-5)
+		for version := 5; version >= 4; version-- { // These are the versions of the previous release.
 			restricted.messageProtocols = append(restricted.messageProtocols, formatMessageProtocol(version))
 		}
 		old.credentials.Store(&restricted)
@@ -28,12 +28,12 @@ func TestConnectionUsesTheNewestCommonProtocolVersion(t *testing.T) {
 	for _, test := range []struct {
 		dialer, acceptor *testNode
 		expected         int
-	}{{current, otherCurrent, messageProtocolVersionMax}, {oldDialer, current, 4}, {current, oldAcceptor, 4}} {
+	}{{current, otherCurrent, messageProtocolVersionMax}, {oldDialer, current, 5}, {current, oldAcceptor, 5}} {
 		connectNodes(t, test.dialer, test.acceptor)
 		outbound, inbound := test.dialer.GetProtocolVersion(test.acceptor.key), test.acceptor.GetProtocolVersion(test.dialer.key)
 		if outbound != test.expected || inbound != test.expected {
 			t.Errorf("the two sides use versions %d and %d, expected %d", outbound, inbound, test.expected)
 		}
 	}
-	require.Equal(t, -1, slices.Index(current.credentials.Load().messageProtocols, formatMessageProtocol(3)))
+	require.Equal(t, -1, slices.Index(current.credentials.Load().messageProtocols, formatMessageProtocol(4)))
 }

@@ -82,9 +82,6 @@ func (s *Storage) listReady(ctx context.Context, remote Remote, own Status) ([]S
 	others := slices.DeleteFunc(slices.Clone(current.List), func(member ledgerapi.Replica) bool { return member.Index == own.Index })
 	statuses, _ := remote.QueryStatuses(ctx, others, Announcement{Members: current}) // A silent replica is not ready.
 	for _, status := range statuses {
-		if len(status.Memberships) == 0 {
-			return nil, fmt.Errorf("%w: replica %d runs an earlier release; upgrade it first", ErrInvalidChange, status.Index)
-		}
 		if getGroup(status.Term) == getGroup(own.Term) {
 			if err := s.SaveIncarnations(status.Incarnations); err != nil {
 				return nil, err

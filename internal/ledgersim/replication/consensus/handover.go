@@ -41,7 +41,7 @@ func (d *diskLoad) advanceClock(tickCount, loadTicksMax int) {
 }
 
 // diskReport is a follower's peak of its diskLoad, which arrived at arrivalTick. It travels in the RejectHint of a heartbeat's
-// answer, plus 1. Release 5461ec3 sends 0, so none of its replicas receives the leadership by a handover.
+// answer, plus 1.
 type diskReport struct{ peakTicks, arrivalTick int }
 
 func (c Config) getSlowDiskTicks() int {

@@ -60,10 +60,7 @@ func (s *Storage) querySurvey(ctx context.Context, remote Remote, incarnation ui
 	statuses, err := remote.QueryStatuses(ctx, s.listContacts(own), announcement)
 	s.keepContacts(statuses)
 	s.proposerIndex.Store(-1)
-	for position, status := range statuses {
-		if len(status.Memberships) == 0 { // Release 5461ec3 knows only the membership of the first start.
-			statuses[position].Memberships = memberships{NewMembers(s.config.ReplicaCount, s.config.Addresses)}
-		}
+	for _, status := range statuses {
 		if status.IsProposing {
 			s.proposerIndex.Store(int64(status.Index))
 			s.proposals.keepObjection(status.Objection)
@@ -209,9 +206,6 @@ func (s *Storage) joinUnconfirmed(ctx context.Context, remote Remote) error {
 // that holds a forgotten vote.
 func (s *Storage) joinThroughBarrier(ctx context.Context, remote Remote, leader Status) error {
 	cause := s.CheckConfirmed()
-	if leader.AwaitsHeads {
-		return wrapNotJoined(cause, fmt.Errorf("the leader, replica %d of release 5461ec3, still waits for the nodes' heads", leader.Index))
-	}
 	if !leader.Memberships[0].includes(s.GetStatus()) {
 		return wrapNotJoined(ErrNotMember)
 	}

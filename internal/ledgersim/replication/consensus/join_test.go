@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,12 @@ type scriptedPeers struct {
 }
 
 func (s *scriptedPeers) QueryStatuses(context.Context, []ledgerapi.Replica, consensus.Announcement) ([]consensus.Status, error) {
-	statuses := s.rounds[0]
+	statuses := slices.Clone(s.rounds[0])
+	for index := range statuses {
+		if len(statuses[index].Memberships) == 0 {
+			statuses[index].Memberships = append(statuses[index].Memberships, consensus.NewMembers(3, nil))
+		}
+	}
 	s.rounds = s.rounds[min(1, len(s.rounds)-1):]
 	return statuses, s.queryErr
 }
@@ -160,19 +166,6 @@ func TestReplicaOnItsFormerMachineConfirmsNoOther(t *testing.T) {
 		err := replica.openStorage().Join(t.Context(), replica, nil)
 		require.Equal(t, reported < 5, errors.Is(err, consensus.ErrNotJoined))
 	}
-}
-
-// KNOWN-21: a replica of release 5461ec3 reports no nonce, and confirms itself once all answer.
-func TestRebootedMajorityResumesBesideAReplicaOfRelease5461ec3(t *testing.T) {
-	statuses := describeFollowers(genesisBlock.position)
-	statuses[1].Nonce, statuses[1].IsConfirmed, statuses[1].AwaitsHeads = 0, true, true
-	require.Value((&scriptedPeers{rounds: [][]consensus.Status{statuses}}).joinReplica(t))
-}
-
-func TestReplicaDoesNotJoinALeaderOfRelease5461ec3DuringItsHeadCheck(t *testing.T) {
-	peers := &scriptedPeers{rounds: [][]consensus.Status{{{Index: 1, IsLeader: true, AwaitsHeads: true}, {Index: 2}}}, copied: genesisBlock.position}
-	_, err := peers.joinReplica(t)
-	require.ErrorContains(t, err, "still waits for the nodes' heads")
 }
 
 // The old group may have run since the proposal, with the votes of this replica.

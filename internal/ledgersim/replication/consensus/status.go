@@ -22,11 +22,9 @@ type Status struct {
 	// Committed is the last entry that it knows to be committed, even if its directory has lost that entry.
 	Committed    store.Position `json:"committed"`
 	Incarnations Incarnations   `json:"incarnations"`
-	// AwaitsHeads is set by a replica of release 5461ec3 as in its Watermark. That release omits the fields below.
-	AwaitsHeads bool `json:"awaits_heads,omitempty"`
 
 	Address string `json:"address,omitempty"`
-	// Memberships holds the applied membership, and then those of the later entries up to Last.
+	// Memberships holds the applied membership, and then those of the later entries up to Last. It is never empty.
 	Memberships memberships `json:"memberships,omitempty"`
 	// Nonce identifies the present period in which the replica is unconfirmed, and is 0 outside one.
 	Nonce    uint64   `json:"nonce,omitempty"`

@@ -62,11 +62,7 @@ func setRank(request *raftpb.Message, majorityRoundTrip time.Duration) {
 	request.RejectHint = new(uint64(majorityRoundTrip.Milliseconds()) + 1)
 }
 
-// outranks orders two requests by rank, and then by id. A request of release 5461ec3 has no rank, and its sender compares only ids.
+// outranks orders two requests by rank, and then by id.
 func outranks(request, other *raftpb.Message) bool {
-	rankOrder := cmp.Compare(request.GetRejectHint(), other.GetRejectHint())
-	if request.GetRejectHint() == 0 {
-		rankOrder = 0
-	}
-	return cmp.Or(rankOrder, cmp.Compare(request.GetFrom(), other.GetFrom())) < 0
+	return cmp.Or(cmp.Compare(request.GetRejectHint(), other.GetRejectHint()), cmp.Compare(request.GetFrom(), other.GetFrom())) < 0
 }
