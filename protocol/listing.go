@@ -13,9 +13,12 @@ import (
 const (
 	// ListedBasisPointsMax is the part of the limit that all listed markets can have. The primary markets reserve the rest.
 	ListedBasisPointsMax = BasisPointsPerUnit / 2
-	// ListingDelayBlocks separates the block in which a listing passes from the one whose catalog gains its entries. The first
+	// ListingDelayBlocks is the least distance from the block in which a listing passes to the one whose catalog gains its entries. The first
 	// is final by then, so an id has one meaning on every branch. It is also the least notice of a listing.
 	ListingDelayBlocks = ledger.FinalityDepth + 1
+	// ListingEntryLeadMs is the time from a new token's entry into the catalog to its activation, if ListingDelayBlocks allows that.
+	// It covers several checkpoints, so clients have a proof of the token when its markets open.
+	ListingEntryLeadMs = 2 * ledger.MinuteMs
 	// ListingsHashField is the index of ComputeListingsDigest in the preimage of the state hash.
 	ListingsHashField = 9
 )
@@ -177,6 +180,7 @@ func (c *Catalog) ValidateListing(vote *ListingVote) error {
 
 // ValidateReplacement is ValidateListing for a vote that replaces the scheduled listing of a new token with the terms scheduled.
 // c may have that token already. Clients keep the entries of a proved catalog, so of those terms only the initial supply can change.
+// While the token can still be corrected, pass the terms of vote as scheduled.
 func (c *Catalog) ValidateReplacement(vote ListingVote, scheduled TokenTerms) error {
 	if scheduled.InitialSupply = vote.Token.InitialSupply; vote.Token != scheduled {
 		return fmt.Errorf("a listing of %s has passed, so the vote must repeat its issuer, decimals and maximum supply", vote.Symbol)
@@ -184,7 +188,7 @@ func (c *Catalog) ValidateReplacement(vote ListingVote, scheduled TokenTerms) er
 	if _, exists := vote.LocateToken(c); !exists {
 		return c.ValidateListing(&vote)
 	}
-	if err := vote.Token.validateInitialSupply(); err != nil || vote.Markets == [PrimaryAssetsMax]MarketTerms{} {
+	if err := vote.validateNewToken(); err != nil || vote.Markets == [PrimaryAssetsMax]MarketTerms{} {
 		return err
 	}
 	vote.Token = TokenTerms{}
@@ -211,6 +215,10 @@ func (c *Catalog) validateListedToken(vote *ListingVote, token AssetID, exists b
 	case len(c.Assets) == AssetsMax:
 		return fmt.Errorf("the catalog would exceed the maximum of %d assets", AssetsMax)
 	}
-	asset := vote.NewAsset()
-	return cmp.Or(vote.Token.validateInitialSupply(), asset.validateSymbolAndDecimals(), asset.validateListing())
+	return vote.validateNewToken()
+}
+
+func (o *ListingVote) validateNewToken() error {
+	asset := o.NewAsset()
+	return cmp.Or(o.Token.validateInitialSupply(), asset.validateSymbolAndDecimals(), asset.validateListing())
 }

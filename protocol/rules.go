@@ -152,7 +152,8 @@ type Rules struct {
 	RefundsLateDeposits bool
 	// SweepsBesideWithdrawals: queued withdrawals do not keep a closing from queuing its payouts.
 	SweepsBesideWithdrawals bool
-	// ReplacesScheduledListings: a listing vote replaces the scheduled listing of its token.
+	// ReplacesScheduledListings: a listing vote replaces the scheduled listing of its token, and a new token enters the catalog only
+	// ListingEntryLeadMs before its activation, so that such a vote can correct it until then.
 	ReplacesScheduledListings bool
 	// ListingKeepsOpenSizes: a listing changes no size of a market that is open at its activation.
 	ListingKeepsOpenSizes bool

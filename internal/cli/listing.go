@@ -18,10 +18,11 @@ func newListingVoteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "vote-listing TOKEN",
 		Short: "Vote to list a token or a market",
-		Long: `Vote to list TOKEN with one market for each --price. A new token needs --issuer and --supply-max, which never
-change. For a token that exists, the vote opens further or delisted markets, or gives open ones another part of
-the limit. It replaces a scheduled listing of TOKEN, whose issuer, decimals and maximum supply it must repeat.
-It passes if the threshold casts identical votes within a day, notice_blocks before the activation.`,
+		Long: `Vote to list TOKEN with one market for each --price. A new token needs --issuer and --supply-max, which are
+final by the activation. For a token that exists, the vote opens further or delisted markets, or gives open ones another part of
+the limit. It replaces a scheduled listing of TOKEN, whose issuer, decimals and maximum supply it must repeat once
+"kaldera tokens" lists the token. It passes if the threshold casts identical votes within a day, notice_blocks
+before the activation.`,
 		Example: `  kaldera operator vote-listing GEM --issuer ADDRESS --supply-max 1000000 --price COIN=2 --activation-in 2d --key owner.key
   kaldera operator vote-listing GEM --price USD=0.5 --limit-basis-points 100 --activation-in 2d --key owner.key`,
 		Args: cobra.ExactArgs(1),

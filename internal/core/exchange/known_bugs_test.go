@@ -41,12 +41,3 @@ func TestExpectedFailureSmallAskTriggersNoLargeStop(t *testing.T) {
 	network.applyValid(network.NewOperations(adversary, newLimitOrder(1, protocol.Sell, 3_800, unit)))
 	require.ExpectedFailure(t, "CORE-401", network.countBlocksUntilTrigger(getNoTransactions) == 1)
 }
-
-func TestExpectedFailureVoteCorrectsTheIssuerOfAScheduledListing(t *testing.T) {
-	network := newTestNetwork(t, newListingGenesis())
-	vote := network.newListingVote("GEM", 1_000)
-	vote.ActivationHeight = 30
-	require.Equal(t, 0, len(network.applyBlock(network.newVotes(vote)...).Rejections))
-	vote.Token.Issuer = buyer
-	require.ExpectedFailure(t, "RULES-3", len(network.applyBlock(network.newVotes(vote)...).Rejections) > 0)
-}

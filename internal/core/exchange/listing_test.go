@@ -397,6 +397,58 @@ func TestVoteReplacesAScheduledListingExceptItsCatalogEntry(t *testing.T) {
 	}
 }
 
+// RULES-3: the token enters the catalog in block 60, which is two minutes before its activation.
+func TestVoteCorrectsATokenUntilItsCatalogEntryIsDue(t *testing.T) {
+	for name, test := range map[string]struct {
+		voteHeight  uint64
+		otherVote   func(network *testNetwork, first protocol.ListingVote) protocol.ListingVote
+		isCorrected bool
+	}{
+		"at once":                {2, nil, true},
+		"in the last block":      {56, nil, true},
+		"too close to the entry": {57, nil, false},
+		"after the entry":        {61, nil, false},
+		"after a postponement": {58, func(_ *testNetwork, first protocol.ListingVote) protocol.ListingVote {
+			first.ActivationHeight = 200
+			return first
+		}, false},
+		"after a later listing": {10, func(network *testNetwork, _ protocol.ListingVote) protocol.ListingVote {
+			return network.newListingVote("TIN", 25)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t, newListingGenesis())
+			first := network.newListingVote("GEM", 1_000)
+			first.ActivationHeight = 100
+			network.applyBlock(network.newVotes(first)...)
+			for network.Height()+1 < test.voteHeight {
+				if test.otherVote != nil && network.Height()+2 == test.voteHeight {
+					require.Equal(t, 0, len(network.applyBlock(network.newVotes(test.otherVote(network, first))...).Rejections))
+				} else {
+					network.applyBlock()
+				}
+			}
+			second, noIssuer, expected := first, first, first
+			second.Token.Issuer, second.Token.Decimals, second.Token.SupplyMax = buyer, 2, 2*first.Token.SupplyMax
+			second.Markets[replaytest.USD].TickSize, noIssuer.Token.Issuer = 10, ledger.Address{}
+			if test.isCorrected {
+				expected = second
+			}
+			block := network.applyBlock(append(network.newVotes(second), network.NewOperations(network.genesis.Operators[0].Owner, noIssuer))...)
+			require.Equal(t, test.isCorrected, len(block.Rejections) == 1)
+			checkRestartsAgree(t, network)
+			for len(network.chain.State().Signers().ScheduledListings()) > 0 {
+				require.Equal(t, true, network.Height() < 60 || len(network.chain.State().Catalog().Assets) > int(gem))
+				network.applyBlock()
+			}
+			state := network.chain.State()
+			require.Equal(t, expected.NewAsset(), state.Catalog().Assets[gem])
+			require.Equal(t, expected.Markets[replaytest.USD].NewMarket(gem, replaytest.USD), state.Catalog().Markets[gemUSD])
+			require.Equal(t, first.Token.InitialSupply, state.GetAccount(expected.Token.Issuer).Balances[gem].Available)
+		})
+	}
+}
+
 func TestListingKeepsTheVotedSizesOfAnOpenMarket(t *testing.T) {
 	network := startListedNetwork(t, newListingGenesis())
 	listing, sizes := network.newListingVote("GEM", 100), protocol.MarketRules{TickSize: 100, LotSize: 10, OrderValueMin: 5}

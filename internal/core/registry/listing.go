@@ -60,6 +60,9 @@ func (r *Registry) validateListing(vote *protocol.ListingVote) error {
 	}
 	err := table.passed.ValidateListing(vote)
 	if !replaced.Token.IsZero() {
+		if token, _ := vote.LocateToken(&table.passed); r.canCorrectToken(token) {
+			replaced.Token = vote.Token
+		}
 		err = table.passed.ValidateReplacement(*vote, replaced.Token)
 	}
 	if err != nil {
@@ -82,6 +85,15 @@ func (r *Registry) validateListing(vote *protocol.ListingVote) error {
 		return fmt.Errorf("the listed markets would have %d basis points of the limit", sum)
 	}
 	return nil
+}
+
+// canCorrectToken reports whether no branch can have token in its catalog before a decision of this block is final.
+// The catalog is a prefix of the passed entries, so a later listing's entry also adds token.
+func (r *Registry) canCorrectToken(token protocol.AssetID) bool {
+	addsToken := func(listing ScheduledListing) bool {
+		return listing.assetCount > uint64(token) && listing.entryHeight <= r.height+protocol.ListingDelayBlocks
+	}
+	return r.Rules().ReplacesScheduledListings && int(token) >= len(r.table.catalog.Assets) && !slices.ContainsFunc(r.table.listings, addsToken)
 }
 
 func (r *Registry) applyListingVote(voter *Operator, vote protocol.ListingVote) protocol.Reason {
@@ -113,21 +125,35 @@ func (r *Registry) tallyListingVotes() {
 func (r *Registry) scheduleListing(vote protocol.ListingVote) {
 	table := r.table.clone()
 	token, exists := vote.LocateToken(&table.passed)
+	entryHeight, isCorrectable := r.height+protocol.ListingDelayBlocks, r.canCorrectToken(token)
+	if isCorrectable {
+		leadBlocks := r.profile.CountBlocks(protocol.ListingEntryLeadMs)
+		entryHeight = max(entryHeight+leadBlocks, vote.ActivationHeight) - leadBlocks
+	}
 	if !exists {
 		table.passed.Assets = append(table.passed.Assets, vote.NewAsset())
+	} else if isCorrectable {
+		table.passed.Assets, table.passed.Markets = slices.Clone(table.passed.Assets), slices.Clone(table.passed.Markets)
+		table.passed.Assets[token] = vote.NewAsset()
 	}
 	for coin, terms := range vote.Markets {
-		if _, found := table.passed.FindPair(token, protocol.AssetID(coin)); !found && !terms.IsZero() {
-			market := terms.NewMarket(token, protocol.AssetID(coin))
-			table.passed.Markets = append(table.passed.Markets, market)
-			table.markets = append(table.markets, MarketStatus{rules: newMarketStatus(market).rules, IsClosed: true})
+		if terms.IsZero() {
+			continue
+		}
+		market := terms.NewMarket(token, protocol.AssetID(coin))
+		status := MarketStatus{rules: newMarketStatus(market).rules, IsClosed: true}
+		if id, found := table.passed.FindPair(token, protocol.AssetID(coin)); !found {
+			table.passed.Markets, table.markets = append(table.passed.Markets, market), append(table.markets, status)
+		} else if isCorrectable {
+			table.passed.Markets[id], table.markets[id] = market, status
 		}
 	}
 	if index := table.findListing(vote.Symbol); index >= 0 {
 		table.listings = slices.Delete(table.listings, index, index+1)
 	}
-	table.listings = append(table.listings,
-		ScheduledListing{Vote: vote, Height: r.height, assetCount: uint64(len(table.passed.Assets)), marketCount: uint64(len(table.passed.Markets))})
+	table.listings = append(table.listings, ScheduledListing{
+		Vote: vote, Height: r.height, assetCount: uint64(len(table.passed.Assets)), marketCount: uint64(len(table.passed.Markets)), entryHeight: entryHeight,
+	})
 	r.table = table.seal()
 }
 
@@ -136,14 +162,14 @@ func (r *Registry) activateListingChanges() {
 	isActivated := func(listing ScheduledListing) bool { return listing.Vote.ActivationHeight == r.height }
 	isDelisted := func(vote protocol.DelistingVote) bool { return vote.ActivationHeight == r.height }
 	isDue := func(listing ScheduledListing) bool {
-		return listing.Vote.ActivationHeight == r.height || listing.Height+protocol.ListingDelayBlocks == r.height
+		return listing.Vote.ActivationHeight == r.height || listing.entryHeight == r.height
 	}
 	if !slices.ContainsFunc(r.table.listings, isDue) && !slices.ContainsFunc(r.table.delistings, isDelisted) {
 		return
 	}
 	table := r.table.clone()
 	for _, listing := range table.listings {
-		if listing.Height+protocol.ListingDelayBlocks == r.height {
+		if listing.entryHeight == r.height && int(listing.assetCount+listing.marketCount) > table.catalog.CountEntries() {
 			for market := len(table.catalog.Markets); market < int(listing.marketCount); market++ {
 				r.setPrice(market, table.passed.Markets[market].InitialPrice)
 			}
@@ -189,7 +215,7 @@ func (r *Registry) ListInitialSupplies() []protocol.IssueToken { return r.initia
 // until a listing extends it.
 func (r *Registry) Catalog() *protocol.Catalog { return r.table.catalog }
 
-// PassedCatalog is Catalog with the entries of the listings that a fork may still remove.
+// PassedCatalog is Catalog with the entries of the listings that a fork may still remove, or a vote correct.
 func (r *Registry) PassedCatalog() *protocol.Catalog { return &r.table.passed }
 
 // CountPrimaryMarkets returns the id of the first listed market.

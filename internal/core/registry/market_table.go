@@ -18,7 +18,7 @@ type marketTable struct {
 	// listings is in the order in which they passed, and has at most one for each token. delistings has at most one for each market.
 	listings   []ScheduledListing
 	delistings []protocol.DelistingVote
-	// catalog is the prefix of passed whose listings no fork can remove.
+	// catalog is the prefix of passed whose entries no fork and no vote can change.
 	catalog *protocol.Catalog
 
 	// The other fields are derived by seal.
@@ -48,7 +48,12 @@ type ScheduledListing struct {
 	Height uint64
 	// assetCount and marketCount are those of the catalog with this listing.
 	assetCount, marketCount uint64
+	// entryHeight is the block whose catalog has at least those entries.
+	entryHeight uint64
 }
+
+// entryHeightFlag in the encoding of ScheduledListing.marketCount says that an entryHeight other than the earliest follows.
+const entryHeightFlag = 1 << 16
 
 func newMarketTable(catalog protocol.Catalog) *marketTable {
 	table := &marketTable{passed: catalog.Truncate(len(catalog.Assets), len(catalog.Markets)), catalog: &catalog}
@@ -147,7 +152,7 @@ func (t *marketTable) appendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendCount(buffer, len(t.listings))
 	for index := range t.listings {
-		buffer = appendFields(t.listings[index].Vote.AppendFields(buffer), t.listings[index].listIntegerFields())
+		buffer = t.listings[index].appendTo(buffer)
 	}
 	buffer = codec.AppendCount(buffer, len(t.delistings))
 	for _, vote := range t.delistings {
@@ -158,6 +163,29 @@ func (t *marketTable) appendTo(buffer []byte) []byte {
 
 func (l *ScheduledListing) listIntegerFields() []*uint64 {
 	return []*uint64{&l.Height, &l.assetCount, &l.marketCount}
+}
+
+func (l *ScheduledListing) appendTo(buffer []byte) []byte {
+	buffer = l.Vote.AppendFields(buffer)
+	if l.entryHeight == l.Height+protocol.ListingDelayBlocks {
+		return appendFields(buffer, l.listIntegerFields())
+	}
+	flagged := *l
+	flagged.marketCount |= entryHeightFlag
+	return codec.AppendUint(appendFields(buffer, flagged.listIntegerFields()), l.entryHeight)
+}
+
+func readScheduledListing(reader *codec.Reader) ScheduledListing {
+	listing := ScheduledListing{Vote: protocol.ReadListingVote(reader)}
+	readFields(reader, listing.listIntegerFields())
+	earliestHeight := listing.Height + protocol.ListingDelayBlocks
+	if listing.entryHeight = earliestHeight; listing.marketCount&entryHeightFlag != 0 {
+		listing.marketCount &^= entryHeightFlag
+		if listing.entryHeight = reader.ReadUint(); listing.entryHeight <= earliestHeight {
+			reader.Failf("a listing's entry height is %d, expected more than %d", listing.entryHeight, earliestHeight)
+		}
+	}
+	return listing
 }
 
 // readFrom returns the table that appendTo encoded. t supplies the primary entries and their rules.
@@ -180,8 +208,7 @@ func (t *marketTable) readFrom(reader *codec.Reader) *marketTable {
 	}
 	read.listings = make([]ScheduledListing, reader.ReadCount("scheduled listings", protocol.AssetsMax))
 	for index := range read.listings {
-		read.listings[index].Vote = protocol.ReadListingVote(reader)
-		readFields(reader, read.listings[index].listIntegerFields())
+		read.listings[index] = readScheduledListing(reader)
 	}
 	for range reader.ReadCount("scheduled delistings", protocol.MarketsMax) {
 		read.delistings = append(read.delistings, readDelistingVote(reader))

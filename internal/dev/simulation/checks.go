@@ -25,6 +25,8 @@ type checker struct {
 	head          *event.Block
 	// sealedIDs holds the batches of every branch.
 	sealedIDs map[ledger.Hash]bool
+	// seenAssets is the longest list of assets that the catalog of any branch has had.
+	seenAssets []protocol.Asset
 	// unpaidHeight is the last block after which a payout was unpaid.
 	unpaidHeight   uint64
 	isTheftAllowed bool

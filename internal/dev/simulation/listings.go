@@ -30,6 +30,10 @@ func (s *simulation) voteListing(*node) {
 		issuer := s.network.TraderKey(traderCount + issuerAttacker).Address()
 		vote.Token = protocol.TokenTerms{Decimals: workload.Decimals, Issuer: issuer, SupplyMax: listedSupply, InitialSupply: listedSupply / 2}
 	}
+	if s.isExtendedSeed() && s.drawPercent(30) { // A later vote can correct this one's token.
+		vote.ActivationHeight += s.getRegistry().Profile().CountBlocks(protocol.ListingEntryLeadMs)
+		vote.Token.SupplyMax *= 2
+	}
 	coin := protocol.AssetID(s.random.IntN(2))
 	vote.Markets[coin] = protocol.MarketTerms{
 		TickSize: 1, LotSize: 1, OrderValueMin: 1, InitialPrice: workload.Unit, LimitBasisPoints: drawElement[uint64](s, 25, 500, 2_000),
@@ -81,6 +85,7 @@ func (s *simulation) tradeListedToken(market protocol.MarketID, token, coin prot
 func (c *checker) checkListings(current *observation) {
 	catalog := current.registry.Catalog()
 	c.result.Counts["issuances"] += uint64(len(c.head.Issuances))
+	c.checkCatalogEntries(current)
 	if !catalog.HasListings() {
 		return
 	}
@@ -105,6 +110,20 @@ func (c *checker) checkListings(current *observation) {
 		if reason := c.head.Orders[index].Reason; reason == protocol.ReasonDelisted || reason == protocol.ReasonMarketLimit {
 			c.result.Counts["orders_closed_as_"+reason.String()]++
 		}
+	}
+}
+
+// checkCatalogEntries checks that no block, of any branch, has given a token's id other terms than the head does.
+func (c *checker) checkCatalogEntries(current *observation) {
+	assets, passed := current.registry.Catalog().Assets, current.registry.PassedCatalog().Assets
+	if len(assets) > len(c.seenAssets) {
+		c.seenAssets = append(c.seenAssets, assets[len(c.seenAssets):]...)
+	}
+	if !slices.Equal(assets, c.seenAssets[:len(assets)]) {
+		c.reportViolation("the catalog of block %d has the assets %v, but an earlier block had %v", c.head.Height, assets, c.seenAssets)
+	}
+	if previous := c.observations[c.head.Height-1].registry.PassedCatalog().Assets; !slices.Equal(previous, passed[:len(previous)]) {
+		c.result.Counts["corrected_tokens"]++
 	}
 }
 

@@ -89,6 +89,11 @@ func (g *Governance) buildListingVote(markets []api.Market, request ListingReque
 			return vote, fmt.Errorf("%.40q is not a coin of the exchange, or has two prices", coinSymbol)
 		}
 		present := g.findPresentTerms(markets, vote.Symbol, coin, decimals)
+		for _, terms := range replaced.Markets { // The catalog may lack the markets of a new token.
+			if terms.Coin == g.catalog.Assets[coin].Symbol && replaced.NewToken != nil && replaced.NewToken.Decimals == decimals {
+				present.TickSize, present.LotSize, present.OrderValueMin, present.LimitBasisPoints = terms.TickSize, terms.LotSize, terms.OrderValueMin, terms.LimitBasisPoints
+			}
+		}
 		if vote.Markets[coin], err = g.parseMarketTerms(request, request.Prices[coinSymbol], coin, decimals, present); err != nil {
 			return vote, fmt.Errorf("market %s/%s: %w", vote.Symbol, g.catalog.Assets[coin].Symbol, err)
 		}
@@ -140,7 +145,8 @@ func findOpenBasisPoints(markets []api.Market, token, coin string) uint64 {
 // parseToken sets the new token of vote and of listing, and returns the token's decimals. scheduled is the new token of the
 // listing that vote replaces, or nil.
 func (g *Governance) parseToken(request ListingRequest, scheduled *api.TokenTerms, vote *protocol.ListingVote, listing *api.Listing) (decimals uint8, err error) {
-	if token, exists := vote.LocateToken(g.catalog); exists && scheduled == nil {
+	token, exists := vote.LocateToken(g.catalog)
+	if exists && scheduled == nil {
 		if request.Issuer != nil || request.SupplyMax+request.InitialSupply != "" || request.Decimals != nil {
 			return 0, fmt.Errorf("%s exists, and its issuer, decimals and supplies cannot change; name only its markets", vote.Symbol)
 		}
@@ -158,8 +164,8 @@ func (g *Governance) parseToken(request ListingRequest, scheduled *api.TokenTerm
 		return 0, fmt.Errorf("initial supply: %w", err)
 	}
 	listing.NewToken = api.DescribeTokenTerms(*terms)
-	if scheduled != nil && (scheduled.Issuer != terms.Issuer || scheduled.Decimals != terms.Decimals || scheduled.SupplyMax != listing.NewToken.SupplyMax) {
-		return 0, fmt.Errorf("a listing of %s has passed with issuer %s, %d decimals and a maximum supply of %s, which cannot change; "+
+	if exists && (scheduled.Issuer != terms.Issuer || scheduled.Decimals != terms.Decimals || scheduled.SupplyMax != listing.NewToken.SupplyMax) {
+		return 0, fmt.Errorf("the catalog has %s with issuer %s, %d decimals and a maximum supply of %s, which cannot change; "+
 			"to withhold the token, repeat them with an initial supply of 0 and a distant activation, and list another symbol",
 			vote.Symbol, scheduled.Issuer, scheduled.Decimals, scheduled.SupplyMax)
 	}

@@ -19,6 +19,9 @@ func TestListingVoteReplacesAScheduledOneWithTheSameToken(t *testing.T) {
 		Token: "GEM", NewToken: api.DescribeTokenTerms(first.Token), ActivationHeight: activation.Height,
 		Markets: api.DescribeListingMarkets(g.catalog, &first, DefaultDecimals),
 	}}
+	corrected := require.Value(g.buildListingVote(nil, ListingRequest{Symbol: "GEM", Issuer: ledger.Address{2}, SupplyMax: "9", Prices: request.Prices}, activation))
+	require.Equal(t, ledger.Address{2}, corrected.Token.Issuer)
+	require.Equal(t, first.Markets, corrected.Markets)
 	g.catalog.Assets = append(g.catalog.Assets, first.NewAsset())
 	for _, repeated := range []Activation{activation, {}} {
 		_, err := g.buildListingVote(nil, request, repeated)

@@ -80,8 +80,10 @@ func (a *Auditor) auditListings(parent *registry.Registry) {
 	for listings, index := parent.ScheduledListings(), 0; index < len(listings); index++ {
 		a.checkListingRetained(&listings[index].Vote)
 		if vote := &listings[index].Vote; vote.ActivationHeight == height && parent.Closing().Stage != registry.StageClosed {
-			if activated = append(activated, vote); vote.Token.InitialSupply > 0 {
-				token, _ := vote.LocateToken(a.getCatalog())
+			token, exists := vote.LocateToken(a.getCatalog())
+			if !exists || (!vote.Token.IsZero() && a.getCatalog().Assets[token] != vote.NewAsset()) {
+				a.addViolation(GuaranteeStake, "the catalog lacks %s with the terms of its activated listing", vote.Symbol)
+			} else if activated = append(activated, vote); vote.Token.InitialSupply > 0 {
 				a.applyIssuance(vote.Token.Issuer, protocol.IssueToken{Asset: token, Amount: vote.Token.InitialSupply})
 			}
 		}
@@ -92,11 +94,13 @@ func (a *Auditor) auditListings(parent *registry.Registry) {
 }
 
 // checkListingRetained checks that a listing that was scheduled before the block is due, unchanged, or replaced by a decision
-// that keeps its token's catalog entry.
+// that keeps its token's catalog entry, if the catalog has one.
 func (a *Auditor) checkListingRetained(vote *protocol.ListingVote) {
 	current, height := a.getRegistry(), a.getHead().Height
+	_, isInCatalog := vote.LocateToken(a.getCatalog())
 	isRetained := func(listing registry.ScheduledListing) bool {
-		return listing.Vote == *vote || (current.Rules().ReplacesScheduledListings && listing.Height == height && listing.Vote.NewAsset() == vote.NewAsset())
+		keepsEntry := listing.Vote.NewAsset() == vote.NewAsset() || (!isInCatalog && listing.Vote.Symbol == vote.Symbol)
+		return listing.Vote == *vote || (current.Rules().ReplacesScheduledListings && listing.Height == height && keepsEntry)
 	}
 	if vote.ActivationHeight != height && !slices.ContainsFunc(current.ScheduledListings(), isRetained) {
 		a.addViolation(GuaranteeStake, "the scheduled listing of %s was removed, or its token changed", vote.Symbol)

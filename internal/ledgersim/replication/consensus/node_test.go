@@ -135,6 +135,7 @@ func TestPreCandidateYieldsOnlyToARequestThatOutranksItsOwn(t *testing.T) {
 	for extraEntryCount, expectsCampaign := range []bool{true, false} {
 		n, request := newDrivenNode(t), newMessage(raftpb.MsgPreVote, 3, 4)
 		*request.Index += uint64(extraEntryCount)
+		request.RejectHint = new(uint64(1)) // Both have the rank of a round trip of 0.
 		n.countTicksUntilPreVote()
 		n.receiveMessage(request)
 		n.receiveMessage(newMessage(raftpb.MsgPreVoteResp, 2, 4))
