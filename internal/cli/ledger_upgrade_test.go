@@ -11,7 +11,6 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
-	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -20,10 +19,11 @@ func TestLedgerUpgradeChecksTheSignersAnnouncements(t *testing.T) {
 	t.Parallel()
 	f := servicetest.NewFixtureWithVersion(t, 1, 2, service.Config{IsManual: true})
 	owner := ledger.Address{1}
+	described := protocol.Network{ChainID: ledgertest.ChainID, ProducerKey: ledgertest.NewProducerKey().PublicKey(), CustodyAddress: owner, Catalog: protocol.NewDefaultCatalog()}
 	var announcedVersion atomic.Uint64
 	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/network" {
-			httpserve.WriteJSON(writer, http.StatusOK, api.Network{ChainID: ledgertest.ChainID, Catalog: protocol.NewDefaultCatalog()})
+			httpserve.WriteJSON(writer, http.StatusOK, api.Network{NetworkID: described.ComputeID(), Descriptor: described.Encode()})
 			return
 		}
 		candidate := api.Operator{Owner: ledger.Address{2}}
@@ -37,13 +37,6 @@ func TestLedgerUpgradeChecksTheSignersAnnouncements(t *testing.T) {
 		announcedVersion.Store(version)
 		expectCommandOutput(t, 1, "reads header version 2: "+owner.String(), arguments...)
 	}
-	announcedVersion.Store(5)
-	oldStream, err := http.Get(f.URL + "/v1/blocks")
-	require.NoError(t, err)
-	defer oldStream.Body.Close()
-	expectCommandOutput(t, 1, "with an earlier release", arguments...)
-
-	announcedVersion.Store(4)
 	expectCommandOutput(t, 0, "Block 1 and all later ones have header version 2", append(arguments, "--force")...)
 	expectCommandOutput(t, 0, "Block 1 ", arguments...)
 

@@ -9,13 +9,15 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // CLIENT-192: the node restarts between the two reads.
 func TestGovernanceNeverHasTheGenesisParametersOfASyncingNode(t *testing.T) {
+	described := protocol.Network{ChainID: "test", ProducerKey: ledger.PublicKey{1}, CustodyAddress: ledger.Address{1}, Catalog: protocol.NewDefaultCatalog()}
 	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var response any = api.Network{AsOf: api.AsOf{Height: 1, Stale: true}, Catalog: protocol.NewDefaultCatalog()}
+		var response any = api.Network{AsOf: api.AsOf{Height: 1, Stale: true}, NetworkID: described.ComputeID(), Descriptor: described.Encode()}
 		if request.URL.Path == "/v1/signers" {
 			response = api.Signers{AsOf: api.AsOf{Height: 100}}
 		} else if request.URL.Query().Has("min_height") {

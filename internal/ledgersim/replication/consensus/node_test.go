@@ -136,6 +136,7 @@ func TestPreCandidateYieldsOnlyToARequestThatOutranksItsOwn(t *testing.T) {
 		n, request := newDrivenNode(t), newMessage(raftpb.MsgPreVote, 3, 4)
 		*request.Index += uint64(extraEntryCount)
 		request.RejectHint = new(uint64(1)) // Both have the rank of a round trip of 0.
+		n.SetPaths(consensus.Paths{1: {IsAnswering: true}})
 		n.countTicksUntilPreVote()
 		n.receiveMessage(request)
 		n.receiveMessage(newMessage(raftpb.MsgPreVoteResp, 2, 4))
