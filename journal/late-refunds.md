@@ -15,7 +15,7 @@ A transfer on an EVM chain has no memo. An open exchange credits it, but two clo
 
 ## Cost
 
-Operators pay the gas of at most one more batch every 30 s. A full queue of 200,000 refunds takes 400 batches, or 3 hours and 20 minutes. No encoding grows.
+Operators pay the gas of at most one more batch every 30 s. From half of a full queue on it is one in each block ([CORE-400](bugs/CORE-400-lost-late-deposits.md)), and the other half takes 1 hour and 40 minutes. No encoding grows.
 
 ## On geth
 

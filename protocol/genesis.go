@@ -24,6 +24,9 @@ type Genesis struct {
 	// Start is a final block. Replay begins with its child.
 	Start   ledger.BlockRef `json:"start"`
 	Custody Custody         `json:"custody"`
+	// Predecessors has the custody addresses of the exchanges that this one succeeds, oldest first. It pays none of them, because
+	// neither their refund nor their balances can reach the sender. It needs Rules.RefundsLateDeposits.
+	Predecessors []ledger.Address `json:"predecessors,omitempty" optional:"true"`
 	Catalog
 	// BlockIntervalMs is that of the ledger's profile. Every period that counts blocks derives from it. 0 stands for ledger.DefaultIntervalMs.
 	BlockIntervalMs uint64            `json:"block_interval_ms,omitzero" optional:"true"`
@@ -119,8 +122,11 @@ func (g *Genesis) ComputeHash() ledger.Hash {
 	}
 	buffer = g.appendAllocations(buffer)
 	fields := [][]byte{appendProfile(buffer, g.Profile())}
-	if g.HasListings() {
+	if g.HasListings() || len(g.Predecessors) > 0 {
 		fields = append(fields, g.AppendListings(nil))
+	}
+	for _, predecessor := range g.Predecessors {
+		fields = append(fields, predecessor[:])
 	}
 	return ledger.ComputeDigest("kaldera/genesis", g.ChainID, fields...)
 }

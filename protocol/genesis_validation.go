@@ -10,6 +10,9 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+// PredecessorsMax bounds Genesis.Predecessors.
+const PredecessorsMax = 64
+
 var endpointPattern = regexp.MustCompile(`^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$`)
 
 // ValidateEndpoint returns an error unless endpoint has the form host:port.
@@ -35,6 +38,10 @@ func (g *Genesis) Validate() error {
 		return errors.New("start.hash is missing")
 	case g.Custody.Address.IsZero():
 		return errors.New("custody.address is missing")
+	case len(g.Predecessors) > PredecessorsMax:
+		return fmt.Errorf("predecessors has %d addresses, expected at most %d", len(g.Predecessors), PredecessorsMax)
+	case len(g.Predecessors) > 0 && !g.Parameters.GetRules().RefundsLateDeposits:
+		return fmt.Errorf("predecessors is set, but rules version %d has none", g.Parameters[RulesVersion])
 	}
 	if err := g.Catalog.Validate(); err != nil {
 		return err

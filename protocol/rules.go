@@ -148,7 +148,7 @@ type Rules struct {
 	CountsOnlyRemainingBids bool
 	// KeepsTriggeredOrders: no amendment turns the order that a trigger has placed into a stop again.
 	KeepsTriggeredOrders bool
-	// RefundsLateDeposits: a deposit that arrives once a closing pays is refunded after every other payout.
+	// RefundsLateDeposits: a deposit that arrives once a closing pays is refunded after every other payout, and a genesis may have Predecessors.
 	RefundsLateDeposits bool
 	// SweepsBesideWithdrawals: queued withdrawals do not keep a closing from queuing its payouts.
 	SweepsBesideWithdrawals bool

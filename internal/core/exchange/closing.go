@@ -100,7 +100,9 @@ func (x *executor) canRefundLateDeposit(transfer *ledger.Transfer, coin protocol
 }
 
 // areLateRefundsDue holds first in the block of the last other payment, so that the refunds can execute before operators stop their nodes.
+// From half of a full queue on it holds in every block, so that deposits cannot fill the queue while its batches execute.
 func (x *executor) areLateRefundsDue() bool {
 	paidHeight := x.registry.Closing().PaidHeight
-	return paidHeight != 0 && (x.checkpoint.Height-paidHeight)%x.registry.Profile().CountBlocks(lateRefundIntervalMs) == 0
+	return paidHeight != 0 && ((x.checkpoint.Height-paidHeight)%x.registry.Profile().CountBlocks(lateRefundIntervalMs) == 0 ||
+		2*uint64(x.outbox.CountLateRefunds()) >= x.parameters[protocol.PayoutQueueMax])
 }

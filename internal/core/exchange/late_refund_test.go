@@ -65,21 +65,54 @@ func TestDustNeitherExcludesNorDelaysALargeLateRefund(t *testing.T) {
 	genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = 2*ledger.TransfersPerBlockMax, unit
 	network := startPayingNetwork(t, genesis)
 	network.settleUntil(registry.StageClosed)
-	for range 2 {
-		var dust []ledger.IncludedTransaction
-		for range ledger.TransfersPerBlockMax {
-			dust = append(dust, network.NewDeposit(issuer, replaytest.USD, 1, ""))
-		}
-		require.Equal(t, ledger.TransfersPerBlockMax, len(network.applyUnchecked(dust...).Queued))
+	for range 3 { // The first block's refunds are sealed, and their batch stalls.
+		require.Equal(t, ledger.TransfersPerBlockMax, len(network.applyUnchecked(network.newDustDeposits(ledger.TransfersPerBlockMax)...).Queued))
 	}
 	block := network.applyUnchecked(network.NewDeposit(issuer, replaytest.USD, 1, ""), network.NewDeposit(buyer, replaytest.USD, unit, ""))
 	require.Equal(t, protocol.ReasonDepositLost, block.Rejections[0].Reason)
 	require.Equal(t, protocol.ReasonVenueClosed, block.Rejections[1].Reason)
+	network.applyUnchecked(network.includeOutstandingBatches()...)
 	paid := map[holding]uint64{}
-	for range lateRefundIntervalBlocks {
-		addPayments(paid, protocol.DepositRefund, network.applyUnchecked(network.includeOutstandingBatches()...))
-	}
+	addPayments(paid, protocol.DepositRefund, network.applyUnchecked(network.includeOutstandingBatches()...))
 	require.Equal(t, map[holding]uint64{{buyer, replaytest.USD}: unit, {issuer, replaytest.USD}: ledger.TransfersPerBlockMax - 1}, paid)
+}
+
+func (n *testNetwork) newDustDeposits(count int) (deposits []ledger.IncludedTransaction) {
+	for range count {
+		deposits = append(deposits, n.NewDeposit(issuer, replaytest.USD, 1, ""))
+	}
+	return deposits
+}
+
+// CORE-400: dust takes every slot that custody leaves.
+func TestDustCannotFillTheQueueOfLateRefundsWhileItsBatchesExecute(t *testing.T) {
+	genesis := newClosingGenesis()
+	genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = 4*ledger.TransfersPerBlockMax, unit
+	network := startPayingNetwork(t, genesis)
+	network.settleUntil(registry.StageClosed)
+	for range 3 * lateRefundIntervalBlocks {
+		batches, freeSlots := network.includeOutstandingBatches(), ledger.TransfersPerBlockMax
+		for index := range batches {
+			freeSlots -= batches[index].CountTransfers()
+		}
+		require.Equal(t, freeSlots, len(network.applyUnchecked(append(batches, network.newDustDeposits(freeSlots)...)...).Queued))
+	}
+}
+
+// CORE-400: the closed exchange would refund it to this one's custody, which cannot tell whose it was.
+func TestSuccessorRejectsAWithdrawalToItsPredecessor(t *testing.T) {
+	genesis, owner, predecessor := newFundedGenesis(1, replaytest.TraderAddress), replaytest.TraderAddress(0), ledger.Address{0xc1}
+	firstHash := genesis.ComputeHash()
+	genesis.Predecessors = []ledger.Address{{0xc0}, predecessor}
+	require.Equal(t, true, genesis.ComputeHash() != firstHash)
+	network := newTestNetwork(t, genesis)
+	block := network.applyBlock(network.NewOperations(owner, protocol.Withdraw{Amount: unit, To: predecessor}, protocol.Withdraw{Amount: unit, To: owner}),
+		network.NewDeposit(owner, replaytest.USD, unit, "withdraw 1 USD to "+predecessor.String()))
+	require.Equal(t, []protocol.Reason{protocol.ReasonInvalidRecipient, protocol.ReasonInvalidRecipient}, listRejectionReasons(block))
+	require.Equal(t, []ledger.Address{owner, owner}, []ledger.Address{block.Queued[0].To, block.Queued[1].To})
+	checkRestartsAgree(t, network)
+	genesis.Parameters[protocol.RulesVersion] = 5
+	require.ErrorContains(t, genesis.Validate(), "predecessors")
 }
 
 func TestClosedExchangeDoesNotRefundAnotherExchangesRefund(t *testing.T) {

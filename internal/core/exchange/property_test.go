@@ -158,6 +158,7 @@ func TestStateMachineAgreesWithTheReference(t *testing.T) {
 			convertASHToListed(genesis, 60*unit, basisPoints)
 			genesis.Parameters[protocol.NoticeBlocks] = 1
 		}
+		genesis.Predecessors = drawFrom(t, "predecessors", nil, []ledger.Address{replaytest.TraderAddress(1)})
 		if drawFrom(t, "is on an EVM chain", false, false, false, true) {
 			replaytest.ConvertToEVM(genesis)
 		}

@@ -143,7 +143,8 @@ func (r *reference) applyOperation(sender ledger.Address, operation protocol.Ope
 	case protocol.IssueToken:
 		isAccepted = r.issueToken(sender, operation)
 	case protocol.Withdraw:
-		isAccepted = r.mayPay(sender, operation.To) && r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
+		isAccepted = r.mayPay(sender, operation.To) && !slices.Contains(r.genesis.Predecessors, operation.To) &&
+			r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
 	case protocol.TransferToken:
 		isAccepted = operation.To != sender && r.mayPay(sender, operation.To) && r.debitBalance(holding{sender, operation.Asset}, operation.Amount)
 		r.available[holding{operation.To, operation.Asset}] += operation.Amount

@@ -17,7 +17,9 @@ type State struct {
 	chainID     ledger.ChainID
 	genesisHash ledger.Hash
 	custody     ledger.Address
-	workLimits  workLimits
+	// predecessors is protocol.Genesis.Predecessors.
+	predecessors []ledger.Address
+	workLimits   workLimits
 
 	summary
 	accounts *accountTable
@@ -154,12 +156,13 @@ func New(genesis *protocol.Genesis) *State {
 
 func newEmptyState(genesis *protocol.Genesis) *State {
 	return &State{
-		chainID:     genesis.ChainID,
-		genesisHash: genesis.ComputeHash(),
-		custody:     genesis.Custody.Address,
-		workLimits:  blockWorkLimits,
-		controls:    newControlTable(),
-		accounts:    newAccountTable(genesis.CountPrimaryAssets()),
+		chainID:      genesis.ChainID,
+		genesisHash:  genesis.ComputeHash(),
+		custody:      genesis.Custody.Address,
+		predecessors: genesis.Predecessors,
+		workLimits:   blockWorkLimits,
+		controls:     newControlTable(),
+		accounts:     newAccountTable(genesis.CountPrimaryAssets()),
 	}
 }
 

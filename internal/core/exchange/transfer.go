@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/core/dense"
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
@@ -22,7 +24,7 @@ func (x *executor) withdrawCoins(request *protocol.Withdraw) protocol.Reason {
 		return protocol.ReasonInvalidAmount
 	case request.Amount < x.catalog.Assets[request.Asset].WithdrawalMin:
 		return protocol.ReasonBelowMinimum
-	case !x.isValidRecipient(request.To):
+	case !x.isValidRecipient(request.To) || slices.Contains(x.predecessors, request.To):
 		return protocol.ReasonInvalidRecipient
 	case len(request.Memo) > protocol.WithdrawalMemoBytesMax:
 		return protocol.ReasonMemoTooLong

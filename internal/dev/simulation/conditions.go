@@ -5,6 +5,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -16,6 +17,9 @@ const (
 	// extendedSeedMin is the first seed whose traffic also has the operations of rules version 6. They would change what a lower seed draws.
 	extendedSeedMin = 1_000_000
 )
+
+// previousCustody is the predecessor of each genesis that requires the exchange id.
+var previousCustody = ledger.Address{0xc1}
 
 var extendedAttacks = []fault{
 	{"conditions", 5, (*simulation).sendConditions},
@@ -56,7 +60,7 @@ func (s *simulation) sendConditions(*node) {
 	for offset := range s.random.Uint64N(10) {
 		s.scheduleAfter(offset*blockIntervalMs, func() {
 			other := drawElement[protocol.Operation](s, protocol.Withdraw{Amount: workload.Unit, To: account.Address()},
-				protocol.Withdraw{Amount: workload.Unit, To: tradeKey.Address()},
+				protocol.Withdraw{Amount: workload.Unit, To: drawElement(s, tradeKey.Address(), previousCustody)},
 				protocol.TransferToken{Asset: s.network.Exchange.BondAsset, Amount: workload.Unit, To: tradeKey.Address()},
 				protocol.ScheduleCancelAll{Height: s.ledger.Head().Height + 2 + s.random.Uint64N(3)},
 				protocol.ScheduleCancelAll{Deadline: protocol.NewDeadline(getClockMs(), 1+s.random.Uint64N(4*blockIntervalMs))})

@@ -36,6 +36,7 @@ var extendedPlantedBugs = []plantedBug{
 	{"wallet_is_paid_on_the_simulated_ledger", `lacks the form of this ledger`, []edit{
 		{"internal/core/exchange/conditions.go", "return x.chainID.IsEVM()", "return true"},
 	}},
+	{"predecessor_is_paid", `previous custody`, []edit{{"internal/core/exchange/transfer.go", "|| slices.Contains(x.predecessors, request.To)", "|| slices.Contains(x.predecessors[:0], request.To)"}}},
 	{"provisional_bids_displace_nothing", `neither a price nor the limit`, []edit{{"internal/core/exchange/apply.go", "x.admitProvisionalBids()", ""}}},
 	{"late_replacement_keeps_its_order", `late replacement`, []edit{{"internal/core/exchange/order_replacement.go", "x.closeOrder(slot, reason)", ""}}},
 }

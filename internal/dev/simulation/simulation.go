@@ -16,6 +16,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/shard"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 const (
@@ -138,6 +139,9 @@ func (s *simulation) buildNetwork(seed uint64) (err error) {
 	s.network, err = workload.NewNetwork(genesis, seed)
 	if err != nil {
 		return err
+	}
+	if s.network.Exchange.Parameters[protocol.ExchangeIDRequired] != 0 {
+		s.network.Exchange.Predecessors = []ledger.Address{previousCustody}
 	}
 	s.ledger, err = newBaseLedger(s.network)
 	if err != nil {

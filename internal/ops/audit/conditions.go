@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -14,12 +16,15 @@ func (a *Auditor) checkExchangeID(source *operationContext, operation protocol.O
 	}
 }
 
-// checkPayeeForm checks that an accepted operation has paid another account only in the form of its ledger.
+// checkPayeeForm checks that an accepted operation has paid another account only in the form of its ledger, and no predecessor.
 func (a *Auditor) checkPayeeForm(source *operationContext, operation protocol.Operation, namesWallet bool) {
 	payee, isEVM, parameters := protocol.GetPayee(operation), a.genesis.EVM != nil, a.getRegistry().Parameters()
 	isRequired := isEVM && !payee.IsZero() && payee != source.transaction.Sender && parameters.GetRules().RequiresWalletRecipients
 	if (isRequired && !namesWallet) || (namesWallet && !isEVM) {
 		a.addViolation(PromiseDeposits, "an operation of %s was accepted, although its payee %s lacks the form of this ledger", source.transaction.Sender, payee)
+	}
+	if _, isWithdrawal := operation.(protocol.Withdraw); isWithdrawal && slices.Contains(a.genesis.Predecessors, payee) {
+		a.addViolation(PromiseDeposits, "a withdrawal of %s to the previous custody %s was accepted", source.transaction.Sender, payee)
 	}
 }
 

@@ -71,6 +71,9 @@ func newSuccessorGenesis(frozen *frozenExchange) *protocol.Genesis {
 	}
 	genesis.Parameters[protocol.RulesVersion], genesis.Parameters[protocol.VenueClosed] = protocol.SupportedRulesVersion, 0
 	genesis.Parameters[protocol.ExchangeIDRequired] = 1 // Otherwise it would execute what was signed for its predecessor.
+	halted := frozen.chain.Genesis()
+	genesis.Predecessors = append(slices.Clone(halted.Predecessors), halted.Custody.Address)
+	genesis.Predecessors = genesis.Predecessors[max(0, len(genesis.Predecessors)-protocol.PredecessorsMax):]
 	return genesis
 }
 

@@ -37,6 +37,15 @@ func TestSuccessorStartsAtTheNewestRulesVersion(t *testing.T) {
 	}
 }
 
+func TestSuccessorNamesTheNewestPredecessors(t *testing.T) {
+	genesis := replaytest.NewGenesis(4, 1)
+	for index := range byte(protocol.PredecessorsMax) {
+		genesis.Predecessors = append(genesis.Predecessors, ledger.Address{1, index})
+	}
+	successor := newSuccessorGenesis(require.Value(newFrozenExchange(genesis)))
+	require.Equal(t, append(genesis.Predecessors[1:], genesis.Custody.Address), successor.Predecessors)
+}
+
 func TestSuccessorKeepsListedTokensAndOmitsDelistedMarkets(t *testing.T) {
 	f := newTheftFixture(t)
 	activationHeight := f.Height() + uint64(len(f.genesis.Operators)) + f.genesis.Parameters[protocol.NoticeBlocks] + protocol.ListingDelayBlocks

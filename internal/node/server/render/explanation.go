@@ -23,7 +23,7 @@ var reasonExplanations = map[protocol.Reason]string{
 		"An oco order sells above its trigger price and buys below it.",
 	protocol.ReasonInvalidQuantity:     "The quantity, less the fills that an amendment keeps, must be a positive multiple of the lot size. A reduction cannot raise it.",
 	protocol.ReasonInvalidTimeInForce:  "This order type does not allow this time in force.",
-	protocol.ReasonInvalidRecipient:    "The address is custody or zero, or is the sender of a token transfer or a grant. On an EVM chain, a payment to another account must name it as a wallet: use a client of release 0.6.0 or later, and repeat a payment that was signed before it saw rules version 6.",
+	protocol.ReasonInvalidRecipient:    "The address is custody, a previous exchange's custody or zero, or is the sender of a token transfer or a grant. On an EVM chain, a payment to another account must name it as a wallet: use a client of release 0.6.0 or later, and repeat a payment that was signed before it saw rules version 6.",
 	protocol.ReasonNotACoin:            "Only coins can be withdrawn. Tokens stay on the exchange.",
 	protocol.ReasonNotAToken:           "Only tokens can be transferred between traders. To send coins, withdraw them.",
 	protocol.ReasonBelowMinimum:        "The order's value or remainder, the withdrawal or the bond is below the minimum.",
