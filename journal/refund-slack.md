@@ -43,6 +43,16 @@ The cost is that large distant bids close before small ones that are further fro
   So they take at least ceil(n / 500) blocks plus the number of such blocks, under any rule. For 20,000, every such block is a miss.
 - Slots that are left for deposits and stay empty can make a later eviction late. Without deposits those are five in every fifth block, at most 25 in one eviction of `standard`. Each deposit can add up to six.
   That needs an unavoidable number of refunds within those slots of the deadline. The alternative is to shut deposits out for up to 80 s in every large eviction.
-- In a book whose bids exceed the deadline, a transaction of more than 5 deposits waits although refunds are paced: 12 blocks in a test with 25,000 bids, against 1 under version 5 (RULES-30).
+- In a book whose holdings exceed the deadline, a transaction of more than 5 deposits waits although refunds are paced: 12 blocks in a test with 25,000 bids, against 1 under version 5 (RULES-30).
   Its demand is invisible, so any slot that is left for it can be the empty one above.
 - Bids that are placed after a block has left 100 slots can have the same effect, if they bring the total to within those slots of 20,000.
+
+## No rule serves both
+
+Take two chains that agree up to the block that seals a batch. On one, a transaction of k deposits waits, and no second eviction follows. On the other nothing waits, and a second eviction needs every slot of its deadline.
+The rules see only blocks, so they seal the same batch on both. If it leaves k slots, the second chain misses P2. If it leaves fewer, the first chain's blocks still equal the second's, and the deposits wait again.
+So for any k, a rule has RULES-30 or RULES-31, wherever such an eviction is possible. With k = 1, removing RULES-31 shuts every deposit out. The same argument with a withdrawal in place of the eviction gives [API-62](bugs/API-62-large-deposit-waits-for-the-queue.md).
+
+What a rule can do is know when no such eviction is possible. The first build counted bids. Version 6 now counts holdings, which is exactly the refunds of an eviction of everything ([RULES-30](bugs/RULES-30-deposits-wait-for-a-paced-eviction.md)).
+
+Only the ledger sees both. It could postpone a small second batch of each block for deposits that have waited. That was not built: it doubles the batches to sign and their gas, a postponed batch of 100 still wastes 94 slots for six deposits, and an EVM chain has no such rule.

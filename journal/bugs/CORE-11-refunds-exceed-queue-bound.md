@@ -14,3 +14,6 @@
 **No encoding bounds it either.** During a stall of n blocks, 500 n distinct senders can each deposit one base unit. By P3, each set of senders needs other credits or refunds
 than any other set. A node that loads a snapshot derives those from the state alone, so each set needs its own state, and the state grows with n.
 Only a ledger that lets custody refuse a transfer, or a state machine that reads old blocks, avoids that.
+
+**A closed account does not help.** The ledger can now refuse transfers to an account, but that takes a custody transaction. While a threshold signs one, a full queue pays at least 400 in a block and gains at most 100, so it shrinks anyway.
+Merging each sender's refunds would now be bounded by the ledger's `--accounts-max`. That is millions of records, no bound on an EVM chain, and each deposit would lose the payout id that its receipt proves.

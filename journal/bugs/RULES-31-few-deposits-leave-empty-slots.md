@@ -11,3 +11,5 @@
 **Cost:** In such a book, a burst of deposits gets 5, 20 and 80 slots in its first blocks, instead of 5, 100 and 100. Empty slots are fewer but remain; [the design](../refund-slack.md#what-remains) says why.
 
 **Tests:** `TestFewDepositsDuringAPacedEvictionLeaveFewSlotsEmpty` counts 41 blocks without the fix. The tester's script passes.
+
+**Still open:** With 26 deposits, 19,950 refunds take 41 blocks. [No rule removes that](../refund-slack.md#no-rule-serves-both) unless it shuts deposits out. `TestExpectedFailureEmptyDepositSlotsDelayNoLaterEviction` shows it, and holds the bound of six slots for each deposit.

@@ -25,6 +25,8 @@ type accountTable struct {
 	balances dense.Lists[ledger.Address, storedBalance]
 	// totals is indexed by AssetID.
 	totals [protocol.AssetsMax]Balance
+	// heldBalanceCounts has the number of accounts whose orders hold each asset.
+	heldBalanceCounts [protocol.AssetsMax]int
 	// holderCounts has the number of stored balances of each asset from denseAssetCount on, and sparseBalanceCount their sum.
 	holderCounts       [protocol.AssetsMax]int
 	sparseBalanceCount int

@@ -91,8 +91,13 @@ func (t *accountTable) store(account book.AccountID, balance storedBalance) {
 	total := &t.totals[balance.asset]
 	total.Available += balance.Available - stored.Available
 	total.Held += balance.Held - stored.Held
+	t.countHeldBalance(balance.asset, stored.Held, balance.Held)
 	*stored = balance
 	t.deleteIfEmpty(account, stored, offset)
+}
+
+func (t *accountTable) countHeldBalance(asset protocol.AssetID, previousHeld, held uint64) {
+	t.heldBalanceCounts[asset] += int(min(held, 1)) - int(min(previousHeld, 1))
 }
 
 // isLogged reports whether a recent undo entry after the last savepoint records stored, so that another is redundant.
@@ -129,6 +134,7 @@ func (t *accountTable) adjust(account book.AccountID, asset protocol.AssetID, ad
 	total.Available += added.Available - subtracted.Available
 	total.Held += added.Held - subtracted.Held
 	stored.Available += added.Available - subtracted.Available
+	t.countHeldBalance(asset, stored.Held, stored.Held+added.Held-subtracted.Held)
 	stored.Held += added.Held - subtracted.Held
 	t.deleteIfEmpty(account, stored, offset)
 }

@@ -41,3 +41,30 @@ func TestEvictionLeavesSlackOnlyAtTheCostOfDistantBids(t *testing.T) {
 		})
 	}
 }
+
+// RULES-30: 24,000 bids of eight makers stay open, and a later eviction could cause only eight refunds.
+func TestMakersManyBidsLeaveDepositsTheirSlotsInAPacedEviction(t *testing.T) {
+	const makerCount, makerBidCount, traderCount = 8, 3_000, 4_000
+	n := newTestNetwork(t, setCollateral(newFundedGenesis(makerCount+traderCount, newNumberedAddress), 28_000*unit))
+	var transactions []ledger.IncludedTransaction
+	for maker := range makerCount {
+		transactions = append(transactions, n.repeatOperations(newNumberedAddress(maker), makerBidCount, func(index uint64) protocol.Operation {
+			return protocol.PlaceOrder{ID: index, Market: replaytest.KALUSD, Price: unit, Quantity: unit / 2}
+		})...)
+	}
+	for trader := range traderCount {
+		transactions = append(transactions, n.newBid(makerCount+trader, replaytest.KALUSD, unit/2, 4*unit))
+	}
+	n.applyBlock(transactions...)
+	require.Equal(t, 3_997, len(n.applyBlock(n.newPriceFeeds(replaytest.KALUSD, 429)...).Queued))
+	paidCountMin := ledger.TransfersPerBlockMax
+	for range 5 {
+		paidCount := 0
+		for _, batch := range n.applyBlock(n.includeOutstandingBatches()...).Executed {
+			paidCount += len(batch.Payouts)
+		}
+		paidCountMin = min(paidCountMin, paidCount)
+	}
+	require.Equal(t, ledger.TransfersPerBlockMax-100, paidCountMin)
+	checkRestartsAgree(t, n)
+}

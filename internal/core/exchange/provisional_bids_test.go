@@ -3,6 +3,8 @@ package exchange_test
 import (
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -59,4 +61,45 @@ func TestLargeBetterBidDisplacesNearBidsAtTheEndOfItsBlock(t *testing.T) {
 			require.Equal(t, 0, countClosed(block, protocol.ReasonEvicted))
 		})
 	}
+}
+
+// The operations of TestStateMachineAgreesWithTheReference rarely leave near bids at 75% to 90% of the limit, which is 8 COIN here.
+func TestProvisionalBidsAgreeWithTheReference(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		const traderCount = 8
+		genesis := setCollateral(newFundedGenesis(traderCount, newNumberedAddress), 2*unit)
+		network, model := newTestNetwork(t, genesis), newReference(genesis)
+		var transactions []ledger.IncludedTransaction
+		rejectionCount := 0
+		addOperation := func(trader int, operation protocol.Operation) {
+			if !model.applyOperation(newNumberedAddress(trader), operation) {
+				rejectionCount++
+			}
+			transactions = append(transactions, network.NewOperations(newNumberedAddress(trader), operation))
+		}
+		for blockIndex := range 3 {
+			transactions, rejectionCount = nil, 0
+			model.beginBlock(network.NextTimestampMs())
+			for index := range rapid.IntRange(15, 18).Draw(t, "operation count") {
+				trader, id := rapid.IntRange(4, traderCount-1).Draw(t, "trader"), rapid.Uint64Max(1).Draw(t, "id")
+				bid := protocol.PlaceOrder{
+					ID: id, Price: drawFrom[uint64](t, "price", 4_500, 5_200, 4_100, 3_000), Quantity: rapid.Uint64Range(150, 380).Draw(t, "quantity"),
+					ExpiryHeight: drawFrom(t, "expiry height", 0, 0, network.Height()+1),
+					Deadline:     drawFrom(t, "deadline", protocol.Deadline{}, protocol.Deadline{}, protocol.NewDeadline(network.NextTimestampMs(), 5_000)),
+				}
+				if blockIndex == 0 {
+					addOperation(index%4, protocol.PlaceOrder{ID: uint64(index), Price: 4_000, Quantity: 100})
+				} else if index < 8 {
+					addOperation(trader, drawFrom[protocol.Operation](t, "operation", bid, bid, bid, protocol.CancelOrder{ID: id}, newAsk(id, 4_500, 120)))
+				}
+			}
+			events := network.applyBlock(transactions...)
+			model.endBlock(events.Exposure.Prices)
+			compareWithReference(t, network.chain.State(), events, &model)
+			if len(events.Rejections) != rejectionCount {
+				t.Fatalf("rejections are %v, expected %d", events.Rejections, rejectionCount)
+			}
+		}
+	})
 }

@@ -12,9 +12,10 @@ func (x *executor) sealBatches(isRotationDue bool, nonDataTransactions []ledger.
 	request := x.registry.NewSealRequest(isRotationDue)
 	request.Anchor = ledger.BlockRef{Height: x.checkpoint.Height, Hash: x.checkpoint.BlockHash}
 	request.AnchorTransactions = nonDataTransactions
-	request.BidCount = x.book.CountStops()
-	for market := range protocol.MarketID(len(x.markets)) {
-		request.BidCount += x.book.CountSideOrders(market, protocol.Buy)
+	for coin := range protocol.AssetID(x.accounts.denseAssetCount) {
+		if x.catalog.IsCoin(coin) {
+			request.HoldingCount += x.accounts.heldBalanceCounts[coin]
+		}
 	}
 	request.Checkpoint, request.IsCheckpointDue = x.getParentCheckpoint()
 	if x.rules.HasOutcomeChain {

@@ -43,3 +43,40 @@ func TestExpectedFailureForkDuringAPacedEvictionCostsWithdrawalsOnlyItsDepth(t *
 	require.Equal(t, ledger.FinalityDepth+1, countWithdrawalBlocksMax(0))
 	require.ExpectedFailure(t, "LOAD-1", countWithdrawalBlocksMax(40_000) > ledger.FinalityDepth+1)
 }
+
+// Nothing shows that the 26 deposits which fill two reserves are the last. Their 26 slots alone would fit the 50 spare ones.
+func TestExpectedFailureEmptyDepositSlotsDelayNoLaterEviction(t *testing.T) {
+	countRefundBlocks := func(refundCount int) uint64 {
+		h := newHarness()
+		h.bidCount = refundCount
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 5_000, 0, 5_000, 5)})
+		waitingCount := 26
+		for range 9 {
+			_, paidCount := h.applyBlock(blockInput{depositCount: waitingCount})
+			waitingCount -= min(waitingCount, ledger.TransfersPerBlockMax-paidCount)
+		}
+		h.bidCount = 0
+		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, refundCount, 0, refundCount, 5)})
+		blockCount, _ := h.payRefunds()
+		return blockCount
+	}
+	require.Equal(t, 40, countRefundBlocks(20_000-6*26))
+	require.ExpectedFailure(t, "RULES-31", countRefundBlocks(19_950) > 40)
+}
+
+// As in the scenario all-failures, the threshold needs signers that have taken 1.5 intervals for each block since eight before the
+// eviction. Their suspension executes in block 40.
+func TestExpectedFailureSlowSignersPayAPacedEvictionInFiftyBlocks(t *testing.T) {
+	h := newHarness()
+	h.profile = ledger.ProfileFast
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 20_000, 0, 20_000, 5)})
+	blockCount := uint64(0)
+	for ; h.GetStats().UnpaidLimitRefunds > 0; blockCount++ {
+		if h.signingBlocks = 0; blockCount > 0 && blockCount < 40 {
+			h.signingBlocks = (blockCount + 9) / 3
+		}
+		h.applyBlock(blockInput{})
+	}
+	require.Equal(t, true, blockCount <= ledger.ProfileFast.CountBlocks(RefundDeadlineMs)/4)
+	require.ExpectedFailure(t, "SCENARIO-1", blockCount > 50)
+}

@@ -30,8 +30,9 @@ type harness struct {
 	paid                  []Payout
 	// isVersion3 and isVersion5 select that rules version instead of the newest.
 	isVersion3, isVersion5 bool
-	bidCount               int
-	profile                ledger.Profile
+	// bidCount bids, each of another trader, stay open.
+	bidCount int
+	profile  ledger.Profile
 	// isUnpaced seals limit refunds as the newest rules do once their deadline is near.
 	isUnpaced bool
 	// signingBlocks is the number of blocks that every batch misses.
@@ -93,7 +94,7 @@ func (h *harness) applyBlock(input blockInput) (*Undo, int) {
 		}
 	}
 	h.enqueueRefunds(refunds)
-	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority, Profile: h.profile, BidCount: h.bidCount}
+	request := SealRequest{Anchor: ledger.BlockRef{Height: h.height, Hash: ledger.Hash{1}}, Authority: testAuthority, Profile: h.profile, HoldingCount: h.bidCount}
 	if h.minPayoutRunLength++; paidCount < BusyBlockPayoutsMin {
 		h.minPayoutRunLength = 0
 	}

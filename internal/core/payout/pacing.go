@@ -81,7 +81,7 @@ func (o *Outbox) countPacedReserve(request *SealRequest, blockIndex int) int {
 
 // countSpareSlots returns the slots within the deadline that would remain after an eviction of all open bids. It may be negative.
 func (o *Outbox) countSpareSlots(request *SealRequest) int {
-	return CountDeadlineSlots(request.Profile) - o.countPassedSlots() - o.countLimitRefunds() - request.BidCount
+	return CountDeadlineSlots(request.Profile) - o.countPassedSlots() - o.countLimitRefunds() - request.HoldingCount
 }
 
 // CountDeadlineSlots returns the number of transfers that fit in RefundDeadlineMs.

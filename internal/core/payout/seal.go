@@ -29,8 +29,8 @@ type SealRequest struct {
 	MinPayoutRunLength int
 	// ExcessPayoutRunLength counts the consecutive blocks, up to Anchor, that executed more than BusyBlockPayoutsMin payouts.
 	ExcessPayoutRunLength int
-	// BidCount is at least the number of open bids.
-	BidCount int
+	// HoldingCount is the number of refunds that an eviction of all open bids would need: one for each trader and coin.
+	HoldingCount int
 	// AuthorityVersion and Authority are in force once every outstanding batch has executed.
 	AuthorityVersion uint64
 	Authority        *ledger.Authority
