@@ -19,7 +19,29 @@ const (
 	// DiscoveryFileName is the usual name of Discovery.Path.
 	DiscoveryFileName = "ledger-replicas.json"
 	discoveryInterval = 2 * time.Second
+	// retainedURLsMax is twice the largest membership.
+	retainedURLsMax = 10
 )
+
+// knownReplicas is the content of Discovery.Path.
+type knownReplicas struct {
+	ledgerapi.Replicas
+	// RetainedURLs come from earlier lists, newest first, and last while a voter has no URL. A restore or a reset of the membership
+	// makes replicas whose URLs were announced into ones of a first start.
+	RetainedURLs []string `json:"retained_urls,omitempty"`
+}
+
+func (k knownReplicas) listAllURLs() []string { return append(k.ListURLs(), k.RetainedURLs...) }
+
+// buildSuccessor returns listed with the URLs of k that it may still need.
+func (k knownReplicas) buildSuccessor(listed ledgerapi.Replicas) knownReplicas {
+	successor, urls := knownReplicas{Replicas: listed}, listed.ListURLs()
+	if len(urls) == 0 || slices.ContainsFunc(listed.Replicas, func(replica ledgerapi.Replica) bool { return replica.URL == "" && !replica.IsLearner }) {
+		retained := slices.DeleteFunc(k.listAllURLs(), func(url string) bool { return slices.Contains(urls, url) })
+		successor.RetainedURLs = retained[:min(len(retained), retainedURLsMax)]
+	}
+	return successor
+}
 
 // Discovery follows the replicas of a ledger to their new URLs. It believes only a list that the producer has signed.
 type Discovery struct {
@@ -33,15 +55,16 @@ type Discovery struct {
 	// HandleURLs receives the URLs of each newer list, on the goroutine of Load or Run.
 	HandleURLs func(urls []string)
 
-	known   ledgerapi.Replicas
+	known   knownReplicas
 	clients map[string]*Client
 }
 
 // Load precedes Run. It ignores a file that is absent, damaged or from another ledger. It accepts a key that has retired since the list was saved.
 func (d *Discovery) Load() {
-	var saved ledgerapi.Replicas
-	if encoded, err := fileio.ReadText(d.Path); err == nil && json.Unmarshal(encoded, &saved) == nil {
-		d.adoptList(saved, d.Producer.GetFirstKey())
+	var saved knownReplicas
+	if encoded, err := fileio.ReadText(d.Path); err == nil && json.Unmarshal(encoded, &saved) == nil &&
+		!d.known.Version.IsAfter(saved.Version) && saved.Verify(d.ChainID, d.Producer.GetFirstKey()) == nil {
+		d.setKnown(saved)
 	}
 }
 
@@ -49,7 +72,7 @@ func (d *Discovery) Load() {
 func (d *Discovery) Run(ctx context.Context) {
 	for isSaved := true; wait.Sleep(ctx, discoveryInterval); {
 		for _, listed := range d.fetchLists(ctx) {
-			isSaved = !d.adoptList(listed, d.Producer) && isSaved
+			isSaved = !d.adoptList(listed) && isSaved
 		}
 		if !isSaved && d.Path != "" {
 			encoded, _ := json.Marshal(d.known) // No field can fail to encode.
@@ -63,7 +86,7 @@ func (d *Discovery) fetchLists(ctx context.Context) []ledgerapi.Replicas {
 	defer cancel()
 	previous := d.clients
 	d.clients = map[string]*Client{}
-	for _, url := range slices.Concat(d.URLs, d.known.ListURLs()) {
+	for _, url := range slices.Concat(d.URLs, d.known.listAllURLs()) {
 		if client := previous[url]; client != nil {
 			d.clients[url] = client
 		} else if client, err := NewClient(url); err == nil {
@@ -79,17 +102,22 @@ func (d *Discovery) fetchLists(ctx context.Context) []ledgerapi.Replicas {
 	return lists
 }
 
-func (d *Discovery) adoptList(listed ledgerapi.Replicas, producer ledger.Producer) (isAdopted bool) {
+func (d *Discovery) adoptList(listed ledgerapi.Replicas) (isAdopted bool) {
 	// A retired key may have leaked and signed any version, so its list lasts only until the present key signs one.
 	isKnownRetired := d.known.Version != (ledgerapi.ReplicasVersion{}) && d.known.Verify(d.ChainID, d.Producer) != nil
 	hasNewerKey := listed.Handovers.Len() > d.known.Handovers.Len() && listed.Version == d.known.Version && len(listed.ListURLs()) > 0
-	if (!listed.Version.IsAfter(d.known.Version) && !hasNewerKey && !isKnownRetired) || listed.Verify(d.ChainID, producer) != nil {
+	if (!listed.Version.IsAfter(d.known.Version) && !hasNewerKey && !isKnownRetired) || listed.Verify(d.ChainID, d.Producer) != nil {
 		return false
 	}
-	isChanged := !slices.Equal(listed.ListURLs(), d.known.ListURLs())
-	if d.known = listed; isChanged {
-		d.Logger.Info("the ledger has announced replicas", "urls", listed.ListURLs())
-		d.HandleURLs(listed.ListURLs())
-	}
+	d.setKnown(d.known.buildSuccessor(listed))
 	return true
+}
+
+func (d *Discovery) setKnown(known knownReplicas) {
+	urls := known.listAllURLs()
+	isChanged := !slices.Equal(urls, d.known.listAllURLs())
+	if d.known = known; isChanged {
+		d.Logger.Info("the ledger has announced replicas", "urls", urls)
+		d.HandleURLs(urls)
+	}
 }

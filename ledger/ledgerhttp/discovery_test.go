@@ -1,8 +1,10 @@
 package ledgerhttp_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -98,4 +100,58 @@ func TestSavedListOutlastsAHandoverAndYieldsToThePresentKey(t *testing.T) {
 	discovery.Load()
 	discovery.Run(ctx)
 	require.Equal(t, []string{"saved", "present"}, adopted)
+}
+
+func TestDiscoveryKeepsEarlierURLsWhileAVoterHasNone(t *testing.T) {
+	retired, present := ledger.NewPrivateKey(ledger.Seed{1}), ledger.NewPrivateKey(ledger.Seed{2})
+	block, producer := ledger.Block{Header: ledger.Header{Height: 1, IntervalMs: 1}}, ledger.NewProducerKeys(retired.PublicKey())
+	block.HandOver("test", retired, present.PublicKey())
+	block.Height += ledger.FinalityDepth
+	require.Value(ledger.VerifyHeader(block.Sign("test", present), "test", producer))
+	encodeList := func(key *ledger.PrivateKey, handovers ledger.Handovers, index uint64, urls ...string) []byte {
+		listed := ledgerapi.Replicas{Version: ledgerapi.ReplicasVersion{Index: index}, Handovers: handovers}
+		for _, url := range urls {
+			listed.Replicas = append(listed.Replicas, ledgerapi.Replica{URL: url})
+		}
+		listed.Sign("test", key)
+		return require.Value(json.Marshal(listed))
+	}
+	for name, test := range map[string]struct {
+		served   []byte
+		expected []string
+	}{
+		"a handover after a restore": {encodeList(present, block.Handovers, 0, "", "", ""), []string{"a", "b", "c"}},
+		"a move after a restore":     {encodeList(present, block.Handovers, 9, "", "", "d"), []string{"d", "a", "b", "c"}},
+		"a complete list":            {encodeList(present, block.Handovers, 9, "b", "c", "d"), []string{"b", "c", "d"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			path, saved := filepath.Join(t.TempDir(), ledgerhttp.DiscoveryFileName), encodeList(retired, "", 5, "a", "b", "c")
+			require.NoError(t, os.WriteFile(path, saved, 0o600))
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				if content, _ := os.ReadFile(path); !bytes.Equal(content, saved) {
+					cancel()
+				}
+				_, _ = writer.Write(test.served)
+			}))
+			defer server.Close()
+			var urls []string
+			loadDiscovery := func() *ledgerhttp.Discovery {
+				discovery := &ledgerhttp.Discovery{
+					ChainID: "test", Producer: producer, Path: path, URLs: []string{server.URL}, Logger: slog.New(slog.DiscardHandler),
+					HandleURLs: func(announced []string) { urls = announced },
+				}
+				urls = nil
+				discovery.Load()
+				return discovery
+			}
+			loadDiscovery().Run(ctx)
+			require.Equal(t, true, errors.Is(ctx.Err(), context.Canceled))
+			require.Equal(t, test.expected, urls)
+			loadDiscovery()
+			require.Equal(t, test.expected, urls)
+		})
+	}
 }

@@ -63,7 +63,7 @@ func Open(ctx context.Context, directory string, config Config) (*Producer, erro
 	})
 	opened.encoder = blockserver.NewEncoder(opened.signers.encodeShards, func() ledger.Profile { return opened.genesis.Profile }, opened.timings, config.Logger)
 	opened.encoder.EncodeRegionalShards = opened.signers.encodeRegionalShards
-	err = cmp.Or(opened.checkDisk(), data.SyncFile(datadir.ProducerKeyFileName), opened.loadNextKey(),
+	err = cmp.Or(opened.checkDisk(), data.SyncFile(datadir.ProducerKeyFileName), opened.loadNextKeyAtStart(),
 		opened.openOrReplace(datadir.ManifestFileName, checkManifest))
 	if err == nil {
 		err = opened.openOrReplace(datadir.ChainDirectoryName, func() error { return opened.openChain(ctx) })

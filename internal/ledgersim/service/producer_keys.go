@@ -17,6 +17,8 @@ import (
 
 const retirementCheckInterval = 250 * time.Millisecond
 
+var errUnusableNextKey = errors.New("the next producer key is unusable")
+
 // heldKeys holds the contents of a replica's two key files.
 type heldKeys struct {
 	mutex sync.Mutex
@@ -75,7 +77,7 @@ func (r *replica) loadNextKey() error {
 	defer r.keys.mutex.Unlock()
 	next, err := keyfile.Load(r.directory.JoinPath(datadir.NextKeyFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return fmt.Errorf("%w: %w", errUnusableNextKey, err)
 	}
 	// A handover that is not final yet still needs the key that was loaded for it.
 	if r.feed != nil && r.keys.next != nil && r.feed.GetTip().GetHead().Handovers.GetLast().Key == r.keys.next.PublicKey() {
@@ -94,6 +96,17 @@ func (r *replica) loadNextKey() error {
 	}
 	r.keys.next = next
 	return r.peers.SetKeys(r.keys.current, next)
+}
+
+// loadNextKeyAtStart is loadNextKey, which tolerates an unusable file: a power loss can empty a new copy. A handover refuses that
+// file, and a chain that needs its key does not open.
+func (r *replica) loadNextKeyAtStart() error {
+	err := r.loadNextKey()
+	if errors.Is(err, errUnusableNextKey) {
+		r.config.Logger.Error("this replica starts without its next key; copy the file again before a handover", "error", err)
+		return nil
+	}
+	return err
 }
 
 // runKeyRetirement returns when the replica stops.
