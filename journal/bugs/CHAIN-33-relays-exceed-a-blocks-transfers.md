@@ -12,4 +12,4 @@ One rerun on a busy machine ended at block 1, because the scenario took a derive
 
 **Cost:** Such a pair of batches takes two blocks, as it does when one relay has both.
 
-**Test:** `TestAnotherRelaysBatchCountsTowardTheTransfersOfABlock`. The scenario passes with 13 and 25 nodes.
+**Test:** `TestAnotherRelaysBatchCountsTowardTheTransfersOfABlock`. The scenario passes with 10, 13 and 25 nodes.
