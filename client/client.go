@@ -47,6 +47,8 @@ type Client struct {
 	caller      nodepool.Caller
 	connections *connections
 	heightMin   uint64
+	// trader is set if heightMin is the height that this Trader has observed.
+	trader *Trader
 	// handoverProof is the argument of WithHandoverProof.
 	handoverProof []byte
 	// networkID is zero unless the user has given it.
@@ -131,7 +133,11 @@ func readRecord[T any](ctx context.Context, c *Client, path string) (*T, error) 
 }
 
 func readTarget[T any](ctx context.Context, c *Client, target string) (*T, error) {
-	return nodepool.ReadPreferred(ctx, c.caller, target, func(response *T) bool { return !nodepool.GetAsOf(response).Stale })
+	response, err := nodepool.ReadPreferred(ctx, c.caller, target, func(response *T) bool { return !nodepool.GetAsOf(response).Stale })
+	if err != nil && c.trader != nil {
+		c.trader.lowerFalseHeight(ctx, c.heightMin, err)
+	}
+	return response, err
 }
 
 // post makes one attempt, so that its caller knows whether an earlier one may have had an effect.

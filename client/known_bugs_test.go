@@ -64,3 +64,13 @@ func TestExpectedFailureFirstOrderAtBusyNodesIsSentWithinTenSeconds(t *testing.T
 	require.Equal(t, true, measureOrder(true) <= nodeDelay)
 	require.ExpectedFailure(t, "STREAM-4", measureOrder(false) > 10*time.Second)
 }
+
+func TestExpectedFailureReadSurvivesASlightlyFalseHeightOnAnEVMChain(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.network.ChainID = ledger.FormatEVMChainID(devnetChainNumber, testCustody)
+		f.setBehaviors(enforcesMinHeight, enforcesMinHeight, enforcesMinHeight)
+		f.observeHeight(currentLagBlocksMax)
+		_, err := f.Client().GetControls(t.Context(), f.keyAddress)
+		require.ExpectedFailure(t, "WEB-35", errors.Is(err, ErrUnavailable))
+	})
+}

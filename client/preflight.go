@@ -65,6 +65,7 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 		func(response *api.Preflight) bool {
 			return !t.isOtherCustody(response.CustodyAddress) && nodepool.IsSelectable(preflight{Preflight: response}.getStatus())
 		})
+	t.lowerFalseHeight(ctx, nodes.heightMin, err)
 	switch {
 	case err != nil && nodes.caller.ShedsLoad:
 		return result, explainOverload(err)

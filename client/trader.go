@@ -125,14 +125,15 @@ func (t *Trader) Ledger() Ledger { return t.getRetryingClient().NewLedgerProxy(t
 func (t *Trader) Client() *Client {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.client.WithMinHeight(t.observedHeight)
+	view := t.client.WithMinHeight(t.observedHeight)
+	view.trader = t
+	return view
 }
 
 // observeHeight makes later reads reflect the block that an outcome names, and returns the height that it has adopted. Only a signed
-// header raises it, because a false height would fail every read. A node without a descriptor sends no headers, and on an EVM chain
-// no client can verify one.
+// header raises it, because a false height would fail every read. Without verifiesHeights, lowerFalseHeight repairs that.
 func (t *Trader) observeHeight(height uint64) uint64 {
-	if head, _ := t.sender.heads.GetNewest(); t.sender.verifier != nil && !t.network.ChainID.IsEVM() {
+	if head, _ := t.sender.heads.GetNewest(); t.verifiesHeights() {
 		height = min(height, head.Height)
 	}
 	return t.raiseObservedHeight(height)

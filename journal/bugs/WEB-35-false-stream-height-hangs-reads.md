@@ -41,4 +41,6 @@ If blocks are short enough that the drop comes first, the lane never counted as 
 On the simulated ledger, both clients now read only at heights that a signed header proves. An EVM chain has no such header, so one false height failed every later read.
 If every node refuses a TypeScript read, and a current one is over 20 blocks below its height, the client now lowers that height and repeats the read. The last test of `failover.test.ts` shows it.
 
-**What remains.** Go does not lower it yet. Bounding a claim by the elapsed time was rejected, because heights jump when an EVM chain's finality catches up, and reads would then go back (C7).
+A Go `Trader` lowers it in the same way, but that read fails (`TestHeightFarAboveEveryNodeFailsOneReadOnAnEVMChain`).
+
+**What remains.** A smaller excess cannot be told from the lag of an honest node. Bounding a claim by the elapsed time was rejected, because heights jump when an EVM chain's finality catches up, and reads would then go back (C7).
