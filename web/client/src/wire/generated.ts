@@ -431,6 +431,7 @@ export interface components {
       parameters: {
         [key: string]: number;
       };
+      predecessors?: string[];
       producer_key?: string;
       start: components["schemas"]["BlockRef"];
       version: number;
