@@ -17,4 +17,7 @@ Without the rotation, the ledger keeps the transfer.
 
 **What remains:** The ledger announces no eviction from a full mempool. A node without the account table notices only an expiry.
 
+**A failed attempt:** Resubmitting every omitted transaction after each block made 50 submissions of a waiting transaction instead of 6, at the ledger that is already full. The expected failure still showed `mempool` at the eviction's block,
+because the answer follows the report. Only an announcement in the block's own message could precede it, which needs a new ledger protocol. A7 promises that the ledger has admitted the transaction, not that it still holds it.
+
 **Tests:** `TestTransactionThatABlockInvalidatesLeavesStageMempool`, and `TestExpectedFailureEvictedTransactionLeavesStageMempool` for the rest. The promise check excuses a lost transaction only by a rotation above the report's block.
