@@ -1,4 +1,4 @@
-# API-63: A client leaves an overloaded node late (open)
+# API-63: A client leaves an overloaded node late
 
 **Found by:** A model that tested the clients.
 
@@ -21,4 +21,7 @@ That excludes no harm, so it was dropped too.
 **A load for the next attempt:** `bench traders` with 1,000 traders and 40 withdrawals a second had three gateways on one core, and the rest on two others. With 550 calls a second and 26 busy loops beside the gateways, no call failed.
 With 1,000 and 30, 15,275 of 25,831 failed and the generator ran out of sockets. A valid comparison needs a load between these.
 
-**Test:** `known26_slow_refusals.py --withdrawal`, an expected failure.
+**Fix:** The clients now use the trader stream, on which a busy node announces a heartbeat of 4 s, and is left half a second after it has missed one.
+Over HTTP, which the clients use only if a proxy refuses that stream, an overloaded node still announces 8 s, within the documented bound of `next_update_ms`.
+
+**Tests:** `TestBusyNodeAnnouncesALongerHeartbeatAtOnceAndUntilItHasRecovered` and `TestBusyNodeIsLeftOnlyAfterTheHeartbeatOfItsStatus`.
