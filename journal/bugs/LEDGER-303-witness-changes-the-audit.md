@@ -9,6 +9,9 @@ the same blocks violated P2, and the audit blamed a partition.
 
 **Fix:** It uses only the priority accounts of the ledger's genesis, as 699c950e did.
 
+**Second fix:** Since [OPS-302](OPS-302-spare-key-takes-the-role.md), a successor on a priority account can run without the role. The audit knows that if the account that holds the role
+had an authority at the successor's start. `TestSuccessorLacksPriorityWhileItsPredecessorHoldsTheRole` shows it. Once the role has moved, it again assumes priority in every block.
+
 **What remains:** The ledger does not record when `--witness` changed. The audit still excuses filled blocks for an unlisted witness, and does not for a priority account that has lost the role.
 
 **Tests:** `TestWitnessAtTheHeadDoesNotImplyPriorityInEarlierBlocks`.

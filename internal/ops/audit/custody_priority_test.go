@@ -24,3 +24,16 @@ func TestWitnessAtTheHeadDoesNotImplyPriorityInEarlierBlocks(t *testing.T) {
 		require.Equal(t, expected, run.Conditions.LacksCustodyPriority)
 	}
 }
+
+func TestSuccessorLacksPriorityWhileItsPredecessorHoldsTheRole(t *testing.T) {
+	network := startTestNetwork(t, false)
+	predecessor, successor := network.genesis.Custody.Address, ledger.Address{2}
+	for holder, expected := range map[ledger.Address]bool{predecessor: true, successor: false} {
+		run := &networkAudit{
+			Network: Network{Genesis: &protocol.Genesis{Custody: protocol.Custody{Address: successor}, Start: ledger.BlockRef{Height: 1}}},
+			ledger:  network.server.Client, details: ledgerapi.Details{PriorityAccounts: []ledger.Address{predecessor, successor}, Custody: holder},
+		}
+		require.NoError(t, run.fetchConditions(t.Context()))
+		require.Equal(t, expected, run.Conditions.LacksCustodyPriority)
+	}
+}

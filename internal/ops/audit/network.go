@@ -285,6 +285,14 @@ func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
 	if n.Genesis.EVM != nil { // Observers see different reorgs, so a deriver lists none.
 		return nil
 	}
+	if holder := n.details.Custody; holder != n.Genesis.Custody.Address && slices.Contains(n.details.PriorityAccounts, holder) {
+		// A predecessor never regains the role by itself, so one that holds it at the head has never yielded it.
+		_, err := n.ledger.GetAccountAt(ctx, holder, n.Genesis.Start.Height)
+		if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+			return err
+		}
+		n.Conditions.LacksCustodyPriority = n.Conditions.LacksCustodyPriority || err == nil
+	}
 	n.Conditions.MayOmitForks = true
 	n.Conditions.Forks, err = n.ledger.ListForks(ctx)
 	if err != nil {
