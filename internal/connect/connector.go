@@ -141,7 +141,11 @@ func (c *Connector) serveREST(ctx context.Context, writer http.ResponseWriter, r
 	if err != nil {
 		return nil, err
 	}
-	return c.callRoute(ctx, selected, values)
+	call, err := c.admitCall(selected, values)
+	if err != nil {
+		return nil, err
+	}
+	return c.executeCall(ctx, call)
 }
 
 func (c *Connector) authenticate(required access, apiKey, payload string, values parameters) error {
@@ -156,16 +160,4 @@ func (c *Connector) authenticate(required access, apiKey, payload string, values
 		c.account.RecordActivity()
 	}
 	return err
-}
-
-func (c *Connector) callRoute(ctx context.Context, selected route, values parameters) (any, error) {
-	if err := values.removeUnifiedNames(); err != nil {
-		return nil, err
-	}
-	if err := values.checkNames(strings.Fields(selected.parameterNames)); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
-	defer cancel()
-	return selected.handle(c, ctx, values)
 }

@@ -285,12 +285,18 @@ func (s *testSocket) listMessages(name, value string) (selected []any) {
 	return selected
 }
 
-func (s *testSocket) callMethod(method string, arguments any) object {
+// sendMethod returns the id of the request.
+func (s *testSocket) sendMethod(method string, arguments any) string {
 	s.requestID++
 	request := require.Value(json.Marshal(object{"id": s.requestID, "method": method, "params": arguments}))
 	require.NoError(s.t, s.connection.Write(s.t.Context(), websocket.MessageText, request))
-	s.waitUntil("the socket has a response", func() bool { return len(s.listMessages("id", fmt.Sprint(s.requestID))) > 0 })
-	return s.listMessages("id", fmt.Sprint(s.requestID))[0].(object)
+	return fmt.Sprint(s.requestID)
+}
+
+func (s *testSocket) callMethod(method string, arguments any) object {
+	requestID := s.sendMethod(method, arguments)
+	s.waitUntil("the socket has a response", func() bool { return len(s.listMessages("id", requestID)) > 0 })
+	return s.listMessages("id", requestID)[0].(object)
 }
 
 func (f *fixture) openUserStream() *testSocket {

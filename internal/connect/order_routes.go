@@ -123,6 +123,7 @@ func (c *Connector) parseOrder(ctx context.Context, values parameters) (account.
 		return account.Placement{}, err
 	}
 	placement, err := parsePlacement(market, values)
+	placement.Arrival = getArrival(ctx)
 	if clientID := values["newClientOrderId"]; err == nil {
 		err = c.checkTrigger(ctx, &placement)
 	} else if clientID != "" && convertError(err).Code == codeFilterFailure {
@@ -166,29 +167,45 @@ func (c *Connector) formatPlacement(order *account.Order) (*orderResponse, error
 	return response, nil
 }
 
-// findOrder returns the order that the parameter idName or clientIDName names, or else notFoundErr.
-func (c *Connector) findOrder(ctx context.Context, values parameters, idName, clientIDName string, notFoundErr error) (account.Order, error) {
+// orderSelector names an order by id, by clientID, or by both.
+type orderSelector struct {
+	market, clientID string
+	id               *uint64
+}
+
+func (c *Connector) parseOrderSelector(values parameters, idName, clientIDName string) (orderSelector, error) {
 	market, err := c.findMarket(values["symbol"])
 	if err != nil {
-		return account.Order{}, err
+		return orderSelector{}, err
 	}
 	id, err := values.parseInteger(idName)
-	clientID := values[clientIDName]
-	if err == nil && id == nil && clientID == "" {
+	if err == nil && id == nil && values[clientIDName] == "" {
 		err = newError(codeMissingParameter, "Parameter '%s' or '%s' must be sent.", idName, clientIDName)
 	}
+	return orderSelector{market: market.Symbol, clientID: values[clientIDName], id: id}, err
+}
+
+// findOrder returns the order that the parameter idName or clientIDName names, or else notFoundErr.
+func (c *Connector) findOrder(ctx context.Context, values parameters, idName, clientIDName string, notFoundErr error) (account.Order, error) {
+	selector, err := c.parseOrderSelector(values, idName, clientIDName)
 	if err != nil {
 		return account.Order{}, err
 	}
+	if key, isValid := c.computeArrivalKey(selector); isValid {
+		if err := c.account.WaitForArrivals(ctx, key, getArrival(ctx)); err != nil {
+			return account.Order{}, err
+		}
+	}
+	id, clientID := selector.id, selector.clientID
 	readOrder := func() (order account.Order, found bool, err error) {
 		if clientID != "" { // This also names an order that the store has only from the chain.
 			order, found, err = c.account.FindOrderByClientID(clientID)
 		}
 		foreignID, _ := values.parseInteger(clientIDName) // See formatClientID.
 		if orderID := cmp.Or(id, foreignID); err == nil && orderID != nil && (id != nil || !found) {
-			order, found, err = c.account.FindOrder(account.OrderKey{Market: market.Symbol, ID: *orderID})
+			order, found, err = c.account.FindOrder(account.OrderKey{Market: selector.market, ID: *orderID})
 		}
-		return order, found && order.Market == market.Symbol && (clientID == "" || clientID == formatClientID(&order)), err
+		return order, found && order.Market == selector.market && (clientID == "" || clientID == formatClientID(&order)), err
 	}
 	order, found, err := readOrder()
 	// The store may not have another program's order yet, or, if it is new or restored, an order of an earlier process.

@@ -35,6 +35,14 @@ const (
 	replacementNames = placementNames + " cancelReplaceMode cancelOrderId cancelOrigClientOrderId cancelNewClientOrderId"
 )
 
+// The methods whose order admitCall keeps.
+const (
+	methodPlace     = "order.place"
+	methodReplace   = "order.cancelReplace"
+	methodCancel    = "order.cancel"
+	methodCancelAll = "openOrders.cancelAll"
+)
+
 var routes = []route{
 	{"GET /api/v3/ping", "ping", accessPublic, (*Connector).getEmptyObject, ""},
 	{"GET /api/v3/time", "time", accessPublic, (*Connector).getTime, ""},
@@ -55,11 +63,11 @@ var routes = []route{
 	{"GET /api/v3/allOrders", "allOrders", accessSigned, (*Connector).listAllOrders, listNames + " orderId"},
 	{"GET /sapi/v1/asset/tradeFee", "", accessSigned, (*Connector).listTradeFees, symbolNames},
 
-	{"POST /api/v3/order", "order.place", accessSigned, (*Connector).placeOrder, placementNames},
+	{"POST /api/v3/order", methodPlace, accessSigned, (*Connector).placeOrder, placementNames},
 	{"POST /api/v3/order/test", "order.test", accessSigned, (*Connector).testOrder, placementNames},
-	{"POST /api/v3/order/cancelReplace", "order.cancelReplace", accessSigned, (*Connector).replaceOrder, replacementNames},
-	{"DELETE /api/v3/order", "order.cancel", accessSigned, (*Connector).cancelOrder, orderNames + " newClientOrderId"},
-	{"DELETE /api/v3/openOrders", "openOrders.cancelAll", accessSigned, (*Connector).cancelAllOrders, "symbol"},
+	{"POST /api/v3/order/cancelReplace", methodReplace, accessSigned, (*Connector).replaceOrder, replacementNames},
+	{"DELETE /api/v3/order", methodCancel, accessSigned, (*Connector).cancelOrder, orderNames + " newClientOrderId"},
+	{"DELETE /api/v3/openOrders", methodCancelAll, accessSigned, (*Connector).cancelAllOrders, "symbol"},
 
 	{"POST /api/v3/userDataStream", "", accessAPIKey, (*Connector).createListenKey, ""},
 	{"PUT /api/v3/userDataStream", "", accessAPIKey, (*Connector).checkListenKey, "listenKey"},

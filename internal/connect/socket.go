@@ -24,6 +24,8 @@ const (
 	socketTimeout   = time.Minute
 	// userSubscriptionID names the only user data stream of a socket.
 	userSubscriptionID = 0
+	// queuedSubscriptionsMax bounds the requests that wait behind a subscription. Beyond it, the socket is not read.
+	queuedSubscriptionsMax = 1024
 )
 
 // socket is one WebSocket, of the API or of the streams.
@@ -33,10 +35,14 @@ type socket struct {
 	connection *websocket.Conn
 	// isAPI is set at apiSocketPath, and isCombined where each event is wrapped with its stream's name.
 	isAPI, isCombined bool
-	// subscriptions has the function that ends each subscription. Only the reading goroutine uses it.
+	// subscriptions has the function that ends each subscription. Only the functions of subscriptionQueue use it while the socket is read.
 	subscriptions map[string]func()
-	calls         sync.WaitGroup
-	callSlots     chan struct{}
+	// subscriptionQueue keeps the changes of subscriptions in order, and their waits off the reading goroutine.
+	subscriptionQueue chan func()
+	calls             sync.WaitGroup
+	callSlots         chan struct{}
+	// lastAdmission is closed once the last call that was read is admitted or refused.
+	lastAdmission chan struct{}
 }
 
 type socketRequest struct {
@@ -65,7 +71,9 @@ func (c *Connector) serveSocket(ctx context.Context, writer http.ResponseWriter,
 		Connector: c, subscriber: subscriber{disconnect: cancel, queued: wait.NewSignal()},
 		isAPI: request.URL.Path == apiSocketPath, isCombined: request.URL.Path == "/stream",
 		subscriptions: map[string]func(){}, callSlots: make(chan struct{}, account.PendingCountMax),
+		subscriptionQueue: make(chan func(), queuedSubscriptionsMax), lastAdmission: make(chan struct{}),
 	}
+	close(s.lastAdmission)
 	defer func() {
 		cancel()
 		s.calls.Wait()
@@ -86,6 +94,12 @@ func (c *Connector) serveSocket(ctx context.Context, writer http.ResponseWriter,
 	s.connection.SetReadLimit(requestBytesMax)
 	s.calls.Go(func() { s.writeMessages(ctx) })
 	s.calls.Go(func() { s.sendPings(ctx) })
+	s.calls.Go(func() {
+		for changeSubscriptions := range s.subscriptionQueue {
+			changeSubscriptions()
+		}
+	})
+	defer close(s.subscriptionQueue)
 	for {
 		_, text, err := s.connection.Read(ctx)
 		if err != nil {
@@ -98,7 +112,7 @@ func (c *Connector) serveSocket(ctx context.Context, writer http.ResponseWriter,
 		case s.isAPI:
 			s.handleCall(ctx, decoded)
 		default:
-			s.handleSubscription(ctx, decoded)
+			s.subscriptionQueue <- func() { s.handleSubscription(ctx, decoded) }
 		}
 	}
 }
@@ -176,32 +190,47 @@ func (s *socket) handleCall(ctx context.Context, request socketRequest) {
 	switch selected, found := routesByMethod[method]; {
 	case method == "userDataStream.subscribe.signature":
 		_, err := s.authenticateCall(accessSigned, request)
-		if err == nil {
-			// Hummingbot takes the next message for the response, so no event may precede it.
-			err = s.subscribeToUser(ctx, func() { s.respond(request.ID, object{"subscriptionId": userSubscriptionID}, nil) })
-		}
-		if err != nil {
-			s.respond(request.ID, nil, err)
+		s.subscriptionQueue <- func() {
+			if err == nil {
+				// Hummingbot takes the next message for the response, so no event may precede it.
+				err = s.subscribeToUser(ctx, func() { s.respond(request.ID, object{"subscriptionId": userSubscriptionID}, nil) })
+			}
+			if err != nil {
+				s.respond(request.ID, nil, err)
+			}
 		}
 	case method == "userDataStream.unsubscribe":
-		s.unsubscribe(userStream)
-		s.respond(request.ID, object{}, nil)
+		s.subscriptionQueue <- func() {
+			s.unsubscribe(userStream)
+			s.respond(request.ID, object{}, nil)
+		}
 	case !found:
 		s.respond(request.ID, nil, errUnsupported)
 	case len(s.callSlots) == cap(s.callSlots):
 		s.respond(request.ID, nil, account.ErrBusy)
 	default:
-		s.callSlots <- struct{}{}
-		s.calls.Go(func() {
-			var result any
-			values, err := s.authenticateCall(selected.access, request)
-			if err == nil {
-				result, err = s.callRoute(ctx, selected, values)
-			}
-			s.respond(request.ID, result, err)
-			<-s.callSlots
-		})
+		s.startCall(ctx, selected, request)
 	}
+}
+
+// startCall authenticates and executes the calls of the socket concurrently, but admits them in the order in which they were read.
+func (s *socket) startCall(ctx context.Context, selected route, request socketRequest) {
+	previousAdmission, admission := s.lastAdmission, make(chan struct{})
+	s.lastAdmission = admission
+	s.callSlots <- struct{}{}
+	s.calls.Go(func() {
+		var call admittedCall
+		var result any
+		values, err := s.authenticateCall(selected.access, request)
+		if <-previousAdmission; err == nil {
+			call, err = s.admitCall(selected, values)
+		}
+		if close(admission); err == nil {
+			result, err = s.executeCall(ctx, call)
+		}
+		s.respond(request.ID, result, err)
+		<-s.callSlots
+	})
 }
 
 func (s *socket) handleSubscription(ctx context.Context, request socketRequest) {

@@ -82,6 +82,7 @@ type Account struct {
 	execute    executeFunction
 	window     sequenceWindow
 	orderLimit orderLimit
+	arrivals   arrivals
 	// Cancels have their own queue, because a transaction without orders needs no credit.
 	orderQueue, cancelQueue chan *request
 	// awaitedOrders has the OrderKey of each PlaceOrder in progress.

@@ -2,7 +2,6 @@ package account
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -80,9 +79,6 @@ func (a *Account) CheckClientID(ctx context.Context, clientID string) error {
 
 // addPendingOrder gives order its id and stores it. It is durable only after syncWrites.
 func (s *Store) addPendingOrder(order Order) (Order, error) {
-	if order.ClientID == "" {
-		order.ClientID = rand.Text()
-	}
 	order.ID, order.Status, order.Filled, order.FilledValue, order.UpdatedMs = s.computeOrderID(order.ClientID), StatusPending, "0", "0", order.CreatedMs
 	_, err := s.commitUpdate(func(u *update) error {
 		earlier, found, err := readOrderByID(u.batch, order.ID)

@@ -165,8 +165,11 @@ func TestConnectorsOfOneAccountUseDistinctOrderIDs(t *testing.T) {
 	first, second, copied := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())
 	second.keyAddress[0]++
 	isUsed := map[uint64]bool{}
+	addUnnamedOrder := func(store *Store) Order {
+		return require.Value(addOrder(store, (&Account{Store: store}).AddArrival(testMarket, "").clientID))
+	}
 	for _, order := range []Order{
-		require.Value(addOrder(first, "a")), require.Value(addOrder(second, "a")), require.Value(addOrder(first, "")), require.Value(addOrder(copied, "")),
+		require.Value(addOrder(first, "a")), require.Value(addOrder(second, "a")), addUnnamedOrder(first), addUnnamedOrder(copied),
 	} {
 		if isUsed[order.ID] || order.ID >= 1<<52 {
 			t.Errorf("order %q has id %d, expected an unused one below 2^52", order.ClientID, order.ID)

@@ -244,6 +244,8 @@ func (a *Account) waitUntilFenced(ctx context.Context) error {
 type Placement struct {
 	// ClientID defaults to a random one.
 	ClientID string
+	// Arrival is the result of AddArrival for the market and ClientID, if the request has had to wait before PlaceOrder.
+	Arrival *Arrival
 	// Terms and Operation describe the same order. PlaceOrder sets their ids.
 	Terms     api.Order
 	Operation protocol.PlaceOrder
@@ -253,6 +255,11 @@ type Placement struct {
 
 // PlaceOrder returns the order once a final block has accepted it. After any error but ErrUnknownOutcome, it can never execute.
 func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, error) {
+	arrival := placement.Arrival
+	if arrival == nil {
+		arrival = a.AddArrival(placement.Terms.Market, placement.ClientID)
+	}
+	defer arrival.End()
 	if err := a.CheckClientID(ctx, placement.ClientID); err != nil {
 		return Order{}, err
 	}
@@ -261,7 +268,10 @@ func (a *Account) PlaceOrder(ctx context.Context, placement Placement) (Order, e
 			return Order{}, err
 		}
 	}
-	order, err := a.addPendingOrder(Order{Order: placement.Terms, ClientID: placement.ClientID, CreatedMs: uint64(time.Now().UnixMilli())})
+	order, err := Order{}, error(errSuperseded)
+	arrival.endAfter(func() {
+		order, err = a.addPendingOrder(Order{Order: placement.Terms, ClientID: arrival.clientID, CreatedMs: uint64(time.Now().UnixMilli())})
+	})
 	if err != nil {
 		return Order{}, err
 	}
