@@ -37,6 +37,10 @@ var (
 func (c *Client) WithNetworkID(id ledger.Hash) *Client {
 	view := *c
 	view.networkID = id
+	view.caller.Network = nodepool.ExpectedNetwork{ID: id, Verify: func(network *api.Network) error {
+		_, err := view.verifyNetwork(network)
+		return err
+	}}
 	return &view
 }
 
@@ -79,7 +83,7 @@ func (c *Client) acceptsNodeWord() bool { return c.trustsNodes || c.networkID.Is
 // id of WithNetworkID; if no node serves that network, the error is ErrOtherExchange. With that id, the catalog has a listed
 // token or market only once a receipt proves it.
 func (c *Client) GetNetwork(ctx context.Context) (*api.Network, error) {
-	network, err := nodepool.ReadPreferred(ctx, c.caller, c.formatTarget("/v1/network", url.Values{}), func(network *api.Network) bool {
+	network, err := nodepool.ReadPreferred(ctx, c.caller.WithoutNetworkCheck(), c.formatTarget(nodepool.NetworkPath, url.Values{}), func(network *api.Network) bool {
 		_, err := c.verifyNetwork(new(*network))
 		return err == nil && !network.Stale
 	})
@@ -114,6 +118,7 @@ func (c *Client) verifyNetwork(network *api.Network) (*proof.Verifier, error) {
 		latest.ObserveClaim(&network.Catalog)
 	}
 	c.caller.SetProfile(described.Profile)
+	c.caller.SetGenesisHash(id, described.GenesisHash)
 	network.NetworkID, network.ChainID, network.GenesisHash = id, described.ChainID, described.GenesisHash
 	network.StartHeight, network.CustodyAddress, network.Catalog = described.StartHeight, described.CustodyAddress, *latest.Get()
 	return verifier, nil
@@ -146,7 +151,7 @@ func (t *Trader) checkRulesVersion(ctx context.Context, versionMin uint64, purpo
 	if max(t.rulesVersion.Load(), getRulesVersion(t.network)) >= versionMin {
 		return nil
 	}
-	network, err := nodepool.ReadPreferred(ctx, t.getRetryingClient().caller, "/v1/network",
+	network, err := nodepool.ReadPreferred(ctx, t.getRetryingClient().caller, nodepool.NetworkPath,
 		func(network *api.Network) bool { return getRulesVersion(network) >= versionMin })
 	if err != nil {
 		return err

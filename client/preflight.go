@@ -61,7 +61,7 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 	result := preflight{requestTime: time.Now(), committedAmounts: t.committedAmounts}
 	t.mutex.Unlock()
 	var err error
-	result.Preflight, err = nodepool.ReadPreferred(ctx, nodes.caller, formatAccountPath(t.Address(), "preflight?"+query.Encode()),
+	result.Preflight, err = nodepool.ReadPreferred(ctx, nodes.caller.WithoutNetworkCheck(), formatAccountPath(t.Address(), "preflight?"+query.Encode()),
 		func(response *api.Preflight) bool {
 			return !t.isOtherCustody(response.CustodyAddress) && nodepool.IsSelectable(preflight{Preflight: response}.getStatus())
 		})

@@ -55,7 +55,7 @@ func (s *Sender) fetchQueuedReceipt(
 		"sender": {query.Slot.Sender.String()}, "lane": {fmt.Sprint(query.Slot.Lane)}, "sequence": {fmt.Sprint(query.Slot.Sequence)},
 		"operation": {fmt.Sprint(query.OperationIndex)}, "until": {string(part)}, "timeout_ms": {fmt.Sprint(waitTime.Milliseconds())},
 	}
-	caller, receipt := s.client.caller, new(api.Receipt)
+	caller, receipt := s.client.caller.WithoutNetworkCheck(), new(api.Receipt)
 	caller.BodyBytesMax = api.ReceiptBytesMax
 	call := nodepool.Call{Target: fmt.Sprintf("%s/%s/receipt?%s", transactionsPath, query.ID, parameters.Encode()), Response: receipt}
 	var err error

@@ -47,8 +47,8 @@ type Subscription struct {
 // after its last message, on the next node, so no update is lost or repeated. The messages of a node that is not
 // known to be current have Stale set.
 //
-// The iteration ends with an error: the cause of ctx's end, ErrUpdateTooLarge, or an *api.Error for a topic that a
-// node refuses. A node that has just loaded a snapshot cannot resume older cursors, so the error is
+// The iteration ends with an error: the cause of ctx's end, ErrUpdateTooLarge, ErrOtherExchange if no node serves the network of
+// WithNetworkID, or an *api.Error for a topic that a node refuses. A node that has just loaded a snapshot cannot resume older cursors, so the error is
 // api.CodeCursorExpired only once the others were tried. Then read the state again and subscribe without a cursor.
 func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) iter.Seq2[*api.StreamMessage, error] {
 	return func(yield func(*api.StreamMessage, error) bool) {
@@ -57,6 +57,7 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 			cursors[normalizeTopic(subscription.Topic)] = subscription.Cursor
 		}
 		rotation, yieldedHeight := streamRotation{isTried: make([]bool, c.caller.Len())}, uint64(0)
+		isOtherExchange := make([]bool, c.caller.Len())
 		for delay := reconnectDelayInitial; ; delay = backoff.ComputeNext(delay, reconnectDelayInitial, reconnectDelayMax) {
 			index := rotation.selectNode(c.caller.GetSelected())
 			subscribedCount := 0
@@ -68,6 +69,10 @@ func (c *Client) Subscribe(ctx context.Context, subscriptions ...Subscription) i
 				return yield(message, nil)
 			})
 			if errors.Is(err, errConsumerStopped) {
+				return
+			}
+			if isOtherExchange[index] = errors.Is(err, ErrOtherExchange); !slices.Contains(isOtherExchange, false) {
+				yield(nil, err)
 				return
 			}
 			if subscribedCount == len(cursors) && !errors.Is(err, ErrUpdateTooLarge) {
@@ -149,9 +154,10 @@ func (c *Client) streamFromNode(
 	var health streamHealth
 	ctx, cancel := c.caller.WatchNode(ctx, index, streamProbeInterval, health.isLive)
 	defer cancel()
-	statusCtx, cancelStatus := context.WithTimeout(ctx, nodepool.RequestTimeout)
-	status, _ := c.caller.FetchStatus(statusCtx, index)
-	cancelStatus()
+	status, err := c.checkStreamNode(ctx, index)
+	if err != nil {
+		return err
+	}
 	// A node whose status request has failed, as above its rate limit, counts as stale until it reports a status.
 	isStatusKnown := status.State != ""
 	health.isStale.Store(!nodepool.IsSelectable(status))
@@ -217,6 +223,14 @@ func (c *Client) streamFromNode(
 			return errConsumerStopped
 		}
 	}
+}
+
+// checkStreamNode returns the status of the node at index, which is zero if it is unknown, or the error of CheckNetwork.
+func (c *Client) checkStreamNode(ctx context.Context, index int) (*api.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodepool.RequestTimeout)
+	defer cancel()
+	status, _ := c.caller.FetchStatus(ctx, index)
+	return status, c.caller.CheckNetwork(ctx, index)
 }
 
 // selectReplacement reports whether it has found a current node to replace the node at index.

@@ -2,10 +2,10 @@ package client
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/internal/util/strictjson"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -31,7 +31,7 @@ type TransactionFile struct {
 
 // ErrOtherExchange means that a transaction file was altered, or built for another exchange, such as the one
 // before a relaunch. It also means that the exchange was relaunched after a Trader had connected.
-var ErrOtherExchange = errors.New("the transaction is not for this exchange")
+var ErrOtherExchange = nodepool.ErrOtherExchange
 
 // VerifyExchange returns ErrOtherExchange unless f was built for the exchange with these trusted values.
 // It drops the listings that catalog lacks, so DescribeOperations names those by their ids.

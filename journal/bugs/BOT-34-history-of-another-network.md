@@ -8,6 +8,6 @@
 
 **Fix:** A node is a candidate only once it has shown the connector's network id.
 
-**Cost:** One read of each node's network for each process. The client's own failover of reads still checks no network id.
+**Cost:** One read of each node's network for each process. [CONNECT-702](CONNECT-702-failover-to-another-network.md) covers the failover of reads.
 
 **Test:** `TestNodeOfAnotherNetworkSuppliesNoHistory`.

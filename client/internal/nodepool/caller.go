@@ -37,6 +37,9 @@ type Caller struct {
 	Timeout      time.Duration
 	// ObserveHead, unless nil, gets the unverified signed header of each response that has one.
 	ObserveHead func(signedHeader []byte)
+	// Network is checked before each read, unless skipsNetworkCheck is set.
+	Network           ExpectedNetwork
+	skipsNetworkCheck bool
 
 	// RetryBudget is how long a read that fails on every node is repeated.
 	RetryBudget time.Duration
@@ -92,12 +95,20 @@ func (c Caller) CallNode(ctx context.Context, index int, request Call) error {
 
 // RoundTrip is CallNode without a timeout and without any effect on the selection.
 func (c Caller) RoundTrip(ctx context.Context, index int, request Call) error {
+	if request.Body == nil && !c.skipsNetworkCheck {
+		if err := c.CheckNetwork(ctx, index); err != nil {
+			return err
+		}
+	}
 	response, err := c.Open(ctx, index, request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	return c.ReadResponse(response, request.Response)
+	if err = c.ReadResponse(response, request.Response); err == nil {
+		c.observeNetwork(index, request.Response)
+	}
+	return err
 }
 
 // Open sends request to the node at index. The caller reads and closes the response.
@@ -120,6 +131,9 @@ func (c Caller) Open(ctx context.Context, index int, request Call) (*http.Respon
 	}
 	response, err := c.HTTPClient.Do(httpRequest)
 	if err != nil {
+		if ctx.Err() == nil {
+			c.nodes[index].network.Store(nil) // Another process may answer next.
+		}
 		return nil, errors.Unwrap(err) // Do returns a *url.Error, which would repeat the URL.
 	}
 	c.markResponsive(index)
@@ -179,10 +193,10 @@ func DecodeResponse(statusCode int, encoded []byte, response any) error {
 	return answer
 }
 
-// FetchStatus returns the status of the node at index, which is zero after an error.
+// FetchStatus returns the status of the node at index, whatever its network. It is zero after an error.
 func (c Caller) FetchStatus(ctx context.Context, index int) (*api.Status, error) {
 	status := new(api.Status)
-	if err := c.RoundTrip(ctx, index, Call{Target: StatusPath, Response: status}); err != nil {
+	if err := c.WithoutNetworkCheck().RoundTrip(ctx, index, Call{Target: StatusPath, Response: status}); err != nil {
 		return new(api.Status), err
 	}
 	return status, nil

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type Pool struct {
 	comparisons                    comparisonSchedule
 	// profile is a ledger.Profile.
 	profile atomic.Uint32
+	// genesisHashes has the arguments of SetGenesisHash.
+	genesisHashes sync.Map
 }
 
 type node struct {
@@ -46,6 +49,8 @@ type node struct {
 	updateTime, silenceTime timestamp
 	// responseTime is the peak of its recent response times, or zero before the first.
 	responseTime atomic.Int64
+	// network is nil while it is unknown.
+	network atomic.Pointer[servedNetwork]
 }
 
 // timestamp is a time in Unix nanoseconds, or zero.

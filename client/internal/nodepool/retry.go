@@ -78,6 +78,9 @@ func tryEachNodeOnce[T any](ctx context.Context, c Caller, obeysPause bool, atte
 			}
 		}
 	}
+	if !slices.ContainsFunc(unavailable.Failures, func(err error) bool { return !errors.Is(err, ErrOtherExchange) }) {
+		return nil, unavailable.Failures[0]
+	}
 	return nil, new(unavailable)
 }
 

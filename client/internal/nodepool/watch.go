@@ -153,7 +153,10 @@ func (c Caller) joinStatusRead(ctx context.Context, index int) (*api.Status, err
 func (c Caller) probeNode(ctx context.Context, index int, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	switch status, err := c.joinStatusRead(ctx, index); {
+	status, err := c.joinStatusRead(ctx, index)
+	switch _, isOther := c.compareNetwork(index); {
+	case isOther:
+		return ErrOtherExchange
 	case HasCode(err, api.CodeRateLimited):
 		return nil // The node is running, and a request that it has admitted will complete.
 	case err != nil || IsSelectable(status):
