@@ -108,6 +108,15 @@ function checkTrigger(request, params) {
   return request;
 }
 class Exchange extends ccxt.pro.binance {
+  // CCXT skips the rest of the last millisecond of a page that it cuts, and ends after ten pages without an error.
+  fetchPaginatedCallDynamic(method, symbol, since, limit, params = {}, ...rest) {
+    if (this.handleMaxEntriesPerRequestAndParams(method, undefined, params)[0] < (settings.options[method]?.maxEntriesPerRequest ?? 0)) {
+      throw new ccxt.BadRequest("With a lower maxEntriesPerRequest, paginate would skip records.");
+    }
+    const pageCount = since === undefined ? Math.max(10, Math.ceil((limit ?? 0) / 1000)) : Number.MAX_SAFE_INTEGER;
+    const [paginationCalls] = this.handleOptionAndParams(params, method, "paginationCalls", pageCount);
+    return super.fetchPaginatedCallDynamic(method, symbol, since, limit, { ...params, paginationCalls }, ...rest);
+  }
   createOrderRequest(symbol, type, side, amount, price, params) {
     return checkTrigger(super.createOrderRequest(symbol, type, side, amount, selectPrice(type, price), params), params);
   }
@@ -138,6 +147,14 @@ def check_trigger(request, params):
 
 class Exchange(ccxt.binance):
     """A market order has a quantity, and no price or cost."""
+
+    def fetch_paginated_call_dynamic(self, method, symbol=None, since=None, limit=None, params={}, *rest):
+        """CCXT skips the rest of the last millisecond of a page that it cuts, and ends after ten pages without an error."""
+        if self.handle_max_entries_per_request_and_params(method, None, params)[0] < settings["options"].get(method, {}).get("maxEntriesPerRequest", 0):
+            raise ccxt.BadRequest("With a lower maxEntriesPerRequest, paginate would skip records.")
+        page_count = max(10, (limit or 0) // 1000 + 1) if since is None else 2**53 - 1
+        call_count = self.handle_option_and_params(params, method, "paginationCalls", page_count)[0]
+        return super().fetch_paginated_call_dynamic(method, symbol, since, limit, {**params, "paginationCalls": call_count}, *rest)
 
     def create_order_request(self, symbol, type, side, amount, price=None, params={}):
         return check_trigger(super().create_order_request(symbol, type, side, amount, None if type.lower() == "market" else price, params), params)

@@ -12,4 +12,7 @@
 
 **Test:** `TestExtendedPageOfPublicTradesEndsWithAWholeMillisecond`.
 
-**What remains:** CCXT cuts each page at `maxEntriesPerRequest`, so lowering that still skips records.
+**Also:** CCXT cuts each page at `maxEntriesPerRequest`, and ends after ten pages. The printed modules refuse a lower value, and by default read every page back to `since`, or enough pages for `limit`.
+`offered_methods.js` checks both for JavaScript. The Python module was not run.
+
+**What remains:** The field `ccxt` is JSON, and cannot override a method. CCXT cuts the page after it has arrived, and its request equals that of a plain call with a `limit`, so the connector can neither prevent nor refuse it.

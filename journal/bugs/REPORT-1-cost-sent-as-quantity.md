@@ -14,6 +14,7 @@
 
 **Rejected:** Keeping the option and refusing a cost in the subclass, which leaves the loss to every user of the bare settings.
 
-**What remains:** CCXT's `createOrder` itself drops `triggerPrice` if `postOnly` is set too, as it does for Binance.
-
 **Also:** CCXT dropped the trigger price of a post-only order, which then rested at once. The printed modules now throw, which `offered_methods.js` checks for JavaScript.
+
+**What remains:** The field `ccxt` alone still drops that trigger price, and a module from 0.5.0 also the cost. The connector cannot fix either, because the request equals that of a plain order, as `known_bugs.js` asserts for the trigger price.
+The only refusals left are too wide. Removing `STOP_LOSS_LIMIT` from the markets' order types makes CCXT throw, but for every stop. Refusing market orders from outdated settings would stop a saved Freqtrade configuration from selling in an emergency.

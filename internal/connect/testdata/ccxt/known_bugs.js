@@ -5,8 +5,13 @@ import assert from "node:assert/strict";
 const { exchange } = await import(process.env.CONFIGURATION_MODULE);
 const SYMBOL = "KAL/COIN";
 
-// Without the module's override, the class is that of the field ccxt alone.
+// Without the module's overrides, the class is that of the field ccxt alone.
 delete Object.getPrototypeOf(exchange).createOrderRequest;
+delete Object.getPrototypeOf(exchange).fetchPaginatedCallDynamic;
+await exchange.loadMarkets();
+const buildRequest = (params) => exchange.createOrderRequest(SYMBOL, "limit", "sell", 1, 5, { postOnly: true, clientOrderId: "a", ...params });
+// Nothing in the request lets the connector refuse it.
+assert.deepEqual(buildRequest({ triggerPrice: 3 }), buildRequest({}));
 const stop = await exchange.createOrder(SYMBOL, "limit", "sell", 1, 5, { postOnly: true, triggerPrice: 3 }).catch(() => undefined);
 
 // The three fills share a block, and so a millisecond.

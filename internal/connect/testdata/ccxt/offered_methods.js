@@ -87,6 +87,15 @@ for (const name of ["fetchMyTrades", "fetchMyTradesWs", "fetchTrades", "fetchTra
   assert.deepEqual((await callMethod(name, SYMBOL, first.timestamp, 100)).map((trade) => trade.price), [4.1, 3.9, 3.9, 3.9, 3.9, 3.9, 3.9]);
 }
 assert.equal((await exchange.fetchTrades(SYMBOL, undefined, undefined, { paginate: true })).length, 7);
+for (const name of ["fetchMyTrades", "fetchOrders", "fetchTrades"]) {
+  await assert.rejects(exchange[name](SYMBOL, undefined, undefined, { paginate: true, maxEntriesPerRequest: 2 }), ccxt.BadRequest);
+}
+// This list has 25 pages of one trade each.
+const pagedExchange = Object.assign(Object.create(exchange), {
+  fetchTrades: async (symbol, since, limit, { until = 25 }) => (until > 0 ? [{ id: String(until), timestamp: until }] : []),
+});
+assert.equal((await pagedExchange.fetchPaginatedCallDynamic("fetchTrades", SYMBOL, 1)).length, 25);
+assert.equal((await pagedExchange.fetchPaginatedCallDynamic("fetchTrades", SYMBOL, 1, undefined, { paginationCalls: 3 })).length, 3);
 await assertResult({ order: bought.id, price: 4.1 }, "fetchOrderTrades", bought.id, SYMBOL);
 for (const name of ["fetchOHLCV", "fetchOHLCVWs", "watchOHLCV"]) assert.equal((await callMethod(name, SYMBOL, "1d")).at(-1)[4], 3.9);
 assert.equal((await callMethod("watchOHLCVForSymbols", [[SYMBOL, "4h"]]))[SYMBOL]["4h"].at(-1)[4], 3.9);
