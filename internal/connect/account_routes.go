@@ -3,6 +3,8 @@ package connect
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -44,12 +46,16 @@ func (c *Connector) listFills(ctx context.Context, values parameters) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	fills, err := c.account.ListFills(query)
+	fills, err := c.account.ListFillsWithoutGaps(query)
 	return mapList(fills, formatFill), err
 }
 
 func (c *Connector) getOrder(ctx context.Context, values parameters) (any, error) {
 	order, err := c.findOrder(ctx, values, "orderId", "origClientOrderId", errNoSuchOrder)
+	// A bot has an order id only from an order that existed.
+	if errors.Is(err, errNoSuchOrder) && values["orderId"] != "" && c.account.MayLackOrders() {
+		err = fmt.Errorf("%w: no node had the account's oldest closed orders", account.ErrUnknownOutcome)
+	}
 	if err == nil && order.Status == api.OrderOpen {
 		err = c.account.WaitUntilReady(ctx)
 	}

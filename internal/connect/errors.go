@@ -110,6 +110,8 @@ func convertError(err error) *apiError {
 		return errUnknownOrder
 	case errors.Is(err, account.ErrUnknownFirstOrder):
 		return newError(codeBadParameter, "Parameter 'orderId' is unknown: %s.", err.Error())
+	case errors.Is(err, account.ErrHistoryGap):
+		return newError(codeBadParameter, "%s", err.Error())
 	case errors.Is(err, account.ErrBusy):
 		return newError(codeServerBusy, "%s", err.Error()).withStatus(http.StatusTooManyRequests)
 	case isProblem && problem.Code == api.CodeInvalidRequest:

@@ -76,3 +76,32 @@ func TestNodeOfAnotherNetworkSuppliesNoHistory(t *testing.T) {
 	require.Equal(t, f.owner.Network().NetworkID, selected.NetworkID)
 	require.Equal(t, true, selected.NetworkID != require.Value(other.NewClient().GetNetwork(t.Context())).NetworkID)
 }
+
+func TestListsSayThatTheyLackWhatEveryNodeHasPruned(t *testing.T) {
+	f := newFixture(t, 0)
+	sellOnce := func(clientID, expectedIDs string) (orderID string) {
+		orderID = f.placeLimitOrder(clientID, "SELL", "1", "4").selectFields("orderId")
+		f.takeOrder(protocol.Buy, "1", "4")
+		f.StepUntil("the fill is final", func() bool { return f.call("GET myTrades?symbol=KALCOIN").selectFields("id") == expectedIDs })
+		return orderID
+	}
+	prunedID := sellOnce("pruned", "1")
+	f.stopConnector()
+	nodeURL := f.startPrunedNode()
+	f.options.Directory, f.options.HistoryNodes = t.TempDir(), newNodeClients(nodeURL, nodeURL)
+	f.startConnector()
+	f.stepUntilReady()
+	laterID := sellOnce("later", "2")
+	for range 2 {
+		for _, query := range []string{"myTrades?fromId=1", "myTrades?startTime=1", "myTrades?orderId=" + prunedID, "allOrders?startTime=1", "allOrders?orderId=0"} {
+			requireError(t, http.StatusBadRequest, codeBadParameter, f.callWithBlocks("GET %s&symbol=KALCOIN", query))
+		}
+		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.call("GET order?symbol=KALCOIN&orderId=%s", prunedID))
+		for query, expected := range map[string]string{"fromId=2": "2", "fromId=3": "", "orderId=" + laterID: "2"} {
+			require.Equal(t, expected, f.call("GET myTrades?symbol=KALCOIN&%s", query).selectFields("id"))
+		}
+		require.Equal(t, laterID, f.call("GET allOrders?symbol=KALCOIN&orderId=%s", laterID).selectFields("orderId"))
+		f.stopConnector()
+		f.startConnector()
+	}
+}

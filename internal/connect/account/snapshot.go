@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -26,6 +27,8 @@ type snapshot struct {
 	api.AsOf
 	firstHeight uint64
 	openOrders  []api.Order
+	// missing is what the history lacks between the store's block and this one.
+	missing missingHistory
 }
 
 func (s *snapshot) getBlock() ledger.BlockRef {
@@ -57,42 +60,46 @@ type gap struct {
 	recordCountMax          int
 }
 
-// readGap returns the records of a history list that are in g, oldest first. isComplete is false if older ones may be missing.
+// readGap returns the records of a history list that are in g, oldest first. Unless missingToMs is 0, records up to that time may be missing.
 func readGap[T any](
-	ctx context.Context, g gap, getHeight func(*T) uint64, list func(client.PageRequest) (*api.Page[T], error),
-) (records []T, isComplete bool, err error) {
+	ctx context.Context, g gap, getInclusion func(*T) api.Inclusion, list func(client.PageRequest) (*api.Page[T], error),
+) (records []T, missingToMs uint64, err error) {
 	for request, hasMore := (client.PageRequest{Limit: pageSize}), true; hasMore; {
 		page, err := readPageWithRetries(ctx, func() (*api.Page[T], error) { return list(request) })
 		if err != nil {
-			return nil, false, err
+			return nil, 0, err
 		}
 		coverage := cmp.Or(page.History, new(api.Coverage))
 		if isRestoring(coverage, g) {
-			return nil, false, fmt.Errorf("the node is still restoring its history of blocks %d to %d", g.afterHeight+1, g.lastHeight)
+			return nil, 0, fmt.Errorf("the node is still restoring its history of blocks %d to %d", g.afterHeight+1, g.lastHeight)
 		}
 		request.Cursor, hasMore = page.NextCursor, page.NextCursor != ""
-		isComplete = isRetained(coverage, g.afterHeight)
+		if missingToMs = 0; !isRetained(coverage, g.afterHeight) {
+			missingToMs = cmp.Or(coverage.PrunedUntilMs, uint64(time.Now().UnixMilli()))
+		}
 		for index := range page.Items {
-			switch height := getHeight(&page.Items[index]); {
-			case height <= g.afterHeight:
+			switch inclusion := getInclusion(&page.Items[index]); {
+			case inclusion.Height <= g.afterHeight:
 				hasMore = false
-			case height > g.lastHeight:
+			case inclusion.Height > g.lastHeight:
 			case len(records) == g.recordCountMax:
-				hasMore, isComplete = false, false
+				hasMore, missingToMs = false, max(missingToMs, inclusion.TimestampMs)
 			default:
 				records = append(records, page.Items[index])
 			}
 		}
 	}
 	slices.Reverse(records)
-	return records, isComplete, nil
+	return records, missingToMs, nil
 }
 
 // readLongestGap is readGap at the node that retains most of the list.
-func readLongestGap[T any](ctx context.Context, a *Account, g gap, getHeight func(*T) uint64, readPage pageReader[T]) (records []T, isComplete bool, err error) {
+func readLongestGap[T any](
+	ctx context.Context, a *Account, g gap, getInclusion func(*T) api.Inclusion, readPage pageReader[T],
+) (records []T, missingToMs uint64, err error) {
 	// A node with this height has the gap's last block, and no other branch.
 	nodes := selectListHistory(ctx, a, g.afterHeight, readPage).WithMinHeight(g.lastHeight + ledger.FinalityDepth)
-	return readGap(ctx, g, getHeight, func(request client.PageRequest) (*api.Page[T], error) { return readPage(ctx, nodes, request) })
+	return readGap(ctx, g, getInclusion, func(request client.PageRequest) (*api.Page[T], error) { return readPage(ctx, nodes, request) })
 }
 
 // applySnapshot advances the store to the block of s, which is final, through the node's history.
@@ -106,22 +113,24 @@ func (a *Account) applySnapshot(ctx context.Context, s *snapshot) error {
 			missed.recordCountMax = initialRecordCount
 		}
 	}
-	fills, hasAllFills, err := readLongestGap(ctx, a, missed, func(fill *api.Fill) uint64 { return fill.Height }, a.readFillPage)
+	fills, fillsToMs, err := readLongestGap(ctx, a, missed, func(fill *api.Fill) api.Inclusion { return fill.Inclusion }, a.readFillPage)
 	if err != nil {
 		return fmt.Errorf("read the fills: %w", err)
 	}
-	getClosureHeight := func(order *api.Order) uint64 { return cmp.Or(order.Closed, new(api.Inclusion)).Height }
-	closedOrders, hasAllOrders, err := readLongestGap(ctx, a, missed, getClosureHeight, a.readClosedOrderPage)
+	getClosure := func(order *api.Order) api.Inclusion { return *cmp.Or(order.Closed, new(api.Inclusion)) }
+	closedOrders, ordersToMs, err := readLongestGap(ctx, a, missed, getClosure, a.readClosedOrderPage)
 	if err != nil {
 		return fmt.Errorf("read the closed orders: %w", err)
 	}
-	if isKeyUsed := missed.recordCountMax == reloadRecordCountMax; isKeyUsed && (!hasAllFills || !hasAllOrders) {
+	// The lists of an unused key start with its store.
+	if isKeyUsed := missed.recordCountMax == reloadRecordCountMax; isKeyUsed && (fillsToMs != 0 || ordersToMs != 0) {
+		s.missing = missingHistory{fillsToMs: fillsToMs, ordersToMs: ordersToMs}
 		a.logger.Warn("the history lacks some fills or orders, whose client ids could execute again; a statement has all fills",
 			"after_height", missed.afterHeight, "last_height", s.Height)
 		a.options.ObserveGap()
 	}
 	a.updateState(func(state *State) { state.changedHeight = s.Height })
-	return a.applyHistory(s, closedOrders, fills, hasAllOrders)
+	return a.applyHistory(s, closedOrders, fills, ordersToMs == 0)
 }
 
 // applyHistory is applyBlocks for the records between the store's block and that of latest. It closes, as lost, each order whose
@@ -137,6 +146,12 @@ func (s *Store) applyHistory(latest *snapshot, closedOrders []api.Order, fills [
 	filledByOrder, err := s.sumFills(fills)
 	if err != nil {
 		return err
+	}
+	var gapStartMs uint64
+	if latest.missing != (missingHistory{}) {
+		if gapStartMs, err = s.findNewestFillMs(); err != nil {
+			return err
+		}
 	}
 	events := closedOrders
 	for _, order := range latest.openOrders {
@@ -154,6 +169,8 @@ func (s *Store) applyHistory(latest *snapshot, closedOrders []api.Order, fills [
 				u.closeOrder(order, StatusLost)
 			}
 		}
+		u.metadata.Gaps.Fills.extend(gapStartMs+1, latest.missing.fillsToMs)
+		u.metadata.Gaps.Orders.extend(gapStartMs+1, latest.missing.ordersToMs)
 		u.addLostOrders(fills, reloadRecordCountMax-len(closedOrders))
 	})
 }

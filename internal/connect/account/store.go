@@ -52,6 +52,8 @@ type metadata struct {
 	// The retention queue has the indexes above DeletedCount, up to RetainedCount.
 	DeletedCount  uint64 `json:"deleted_count"`
 	RetainedCount uint64 `json:"retained_count"`
+	// Gaps are never closed, because the store reads no block twice.
+	Gaps historyGaps `json:"gaps,omitzero"`
 }
 
 // Store holds an account's orders and fills. It is safe for concurrent use.

@@ -191,9 +191,9 @@ func (s *Store) waitForOrder(ctx context.Context, key OrderKey, isAwaited func(*
 	}
 }
 
-// ListOrdersWithoutGaps is ListOrders, except that no order can later appear before the last one of its result. It waits for
+// listDecidedOrders is ListOrders, except that no order can later appear before the last one of its result. It waits for
 // the pending orders that would.
-func (s *Store) ListOrdersWithoutGaps(ctx context.Context, query Query) ([]Order, error) {
+func (s *Store) listDecidedOrders(ctx context.Context, query Query) ([]Order, error) {
 	liveOrders := s.ListLiveOrders(query.Market)
 	orders, err := s.ListOrders(query)
 	if err != nil || len(orders) == 0 {

@@ -247,7 +247,7 @@ func TestSoldListedTokenHasAZeroBalance(t *testing.T) {
 func TestRefusedPageKeepsTheEarlierOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var cursors []string
-		heights, _, err := readGap(t.Context(), gap{lastHeight: 9, recordCountMax: 10}, func(height *uint64) uint64 { return *height },
+		heights, _, err := readGap(t.Context(), gap{lastHeight: 9, recordCountMax: 10}, func(height *uint64) api.Inclusion { return api.Inclusion{Height: *height} },
 			func(request client.PageRequest) (*api.Page[uint64], error) {
 				switch cursors = append(cursors, request.Cursor); len(cursors) {
 				case 1:
