@@ -105,8 +105,8 @@ export function ChangePriceDialog({ address, order, onClose }: ChangePriceDialog
         <Detail label="Fills at once">{formatUnits(preview?.takerQuantity ?? 0n, market.token)}</Detail>
       </dl>
       <p class="hint">
-        The order keeps its unfilled amount and its expiry, and loses its time priority. If the change is rejected, the
-        order stays as it is, unless the change is late or its dead-man switch has ended. The order is then cancelled.
+        The order keeps its unfilled amount and its expiry, and loses its time priority. A change that is late, or whose
+        dead-man switch has ended, only cancels the order. Any other rejection leaves it as it is.
       </p>
       <WarningList warnings={[...risks, preview?.warning]} />
       {risks.length > 0 && (
