@@ -2,6 +2,7 @@ import fc from "fast-check";
 import { expect, test, vi } from "vitest";
 import { ClientClosed, type Submission } from "../src/index.js";
 import { waitUntilSent } from "../src/delivery/sender.js";
+import { PROTECTIVE_RESERVE_COUNT, TRACKED_TRANSACTIONS_MAX } from "../src/delivery/tracker.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { Fixture, OPTIONS } from "./submission-fixture.js";
 
@@ -159,6 +160,18 @@ test("a call is unconfirmed if its node lacks the history with its outcome, and 
   await fixture.advanceBlocks(6);
   expect(submission.state.status).toBe("final");
 });
+
+test("a cancel is signed although the limit of transactions in flight refuses an order", async () => {
+  const fixture = new Fixture();
+  const signTransactions = (count: number, isUrgent: boolean): Promise<Submission[]> =>
+    Promise.all(Array.from({ length: count }, () => fixture.signTransaction(isUrgent)));
+  await signTransactions(TRACKED_TRANSACTIONS_MAX, true);
+  const order = expect(fixture.signTransaction()).rejects.toThrow("1000 transactions are not final");
+  await vi.advanceTimersByTimeAsync(0);
+  await order;
+  await signTransactions(PROTECTIVE_RESERVE_COUNT, true);
+  await expect(fixture.signTransaction(true)).rejects.toThrow("1500 transactions are not final");
+}, 120_000);
 
 test("a cancel waits only once for a gateway that pauses every request", async () => {
   const fixture = new Fixture(new FakeLedger(), 2);

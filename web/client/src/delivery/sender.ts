@@ -13,7 +13,12 @@ import type * as wire from "../wire/index.js";
 import type { ConditionPolicy } from "./condition-policy.js";
 import { classifyOperations, type Content, createRecord, createSupersededError, supersedesCall } from "./record.js";
 import { isSent, type Submission, type SubmissionRecord } from "./submission.js";
-import { type LaneFiller, type SubmissionTracker, TRACKED_TRANSACTIONS_MAX } from "./tracker.js";
+import {
+  type LaneFiller,
+  PROTECTIVE_RESERVE_COUNT,
+  type SubmissionTracker,
+  TRACKED_TRANSACTIONS_MAX,
+} from "./tracker.js";
 
 /** A transaction expires after this time, so that an outage cannot execute it hours later. */
 const VALIDITY_MS = 600_000;
@@ -98,7 +103,7 @@ export class TransactionSender implements LaneFiller {
       const { operations, requiresLane, awaitsBlock, content, account } = await preparation;
       const { tradeKeys, isProtective } = content;
       const inFlightCount = this.tracker.listInFlight().length;
-      if (inFlightCount >= TRACKED_TRANSACTIONS_MAX) {
+      if (inFlightCount >= TRACKED_TRANSACTIONS_MAX + (isProtective ? PROTECTIVE_RESERVE_COUNT : 0)) {
         throw new BadRequest(`${inFlightCount} transactions are not final yet; wait for them before sending another`);
       }
       const usualLane = selectUsualLane(operations);

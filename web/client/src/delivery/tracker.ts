@@ -9,8 +9,10 @@ import type { ErrorInput, Input, Output, Ticket, Verdict } from "./messages.js";
 import { supersedesCall, type Content, createSupersededError, decodeRecord, type RecordContent } from "./record.js";
 import { isSent, Submission, type SubmissionProgress, type SubmissionRecord } from "./submission.js";
 
-/** The sender signs nothing beyond this number in flight. As many again may wait for their payouts or receipts. */
+/** The limit of transactions in flight. As many again may wait for their payouts or receipts. */
 export const TRACKED_TRANSACTIONS_MAX = 1000;
+/** Cancels, revocations and the dead-man switch may exceed that limit by this number, so that no burst of orders refuses them. */
+export const PROTECTIVE_RESERVE_COUNT = 500;
 /** A node may keep a transaction out of this many blocks, and out of as many as come within INCLUSION_MS_MIN. */
 const INCLUSION_BLOCKS_MIN = 3;
 const INCLUSION_MS_MIN = 1500;
@@ -387,8 +389,9 @@ export class SubmissionTracker {
     }
     this.#step({ type: "update", node, height, isStale, nextUpdateMs, pauseMs, statements });
     if (isStale) void this.#checkHalt();
+    const trackedCountMax = 2 * TRACKED_TRANSACTIONS_MAX + PROTECTIVE_RESERVE_COUNT;
     for (const { id } of statements) {
-      if (this.#tracked.size <= 2 * TRACKED_TRANSACTIONS_MAX || !this.#tracked.get(id)?.claim?.outcome) continue;
+      if (this.#tracked.size <= trackedCountMax || !this.#tracked.get(id)?.claim?.outcome) continue;
       this.#endTracking(id, new KalderaError("too many payments are unpaid or unverified; use waitForWithdrawal"));
     }
   }
