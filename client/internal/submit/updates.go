@@ -232,10 +232,10 @@ func (m *Machine) failEntries(node int, entries []*entry, failure Failure) {
 		keepsNode, e.hasWaitedForPause = keepsNode && !e.hasWaitedForPause, failure.PausesOrders && !e.hasWaitedForPause
 	}
 	entries = slices.DeleteFunc(entries, func(e *entry) bool {
-		switch {
+		switch lacksHistory := e.unconfirmedReason == ReasonNoHistory && failure.RetryAfter == 0; {
 		case failure.Kind == FailureInvalid:
 			m.applyRefusal(e, node, &api.Refusal{Code: ledger.SubmitCode(failure.Code)}, 0)
-		case failure.Kind == FailurePostponed, failure.Kind == FailureLost && e.IsResumed && !e.wasAdmitted:
+		case failure.Kind == FailurePostponed, failure.Kind == FailureLost && (lacksHistory || (e.IsResumed && !e.wasAdmitted)):
 			m.retryEntry(e, node) // A node may lack the blocks to answer for an old transaction, which must delay no other.
 		default:
 			return false

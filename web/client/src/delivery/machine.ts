@@ -374,7 +374,8 @@ export class DeliveryMachine {
         this.#outputs.push({ type: "read_account", lane: entry.lane });
       }
       // A node may lack the blocks to answer for an old transaction, which must delay no other.
-      const isOld = kind === "lost" && entry.isResumed && !entry.wasAdmitted;
+      const lacksHistory = entry.unconfirmed?.reason === "no_history" && retryAfterMs === 0;
+      const isOld = kind === "lost" && (lacksHistory || (entry.isResumed && !entry.wasAdmitted));
       if (kind === "invalid") this.#applyRefusal(entry, node, code, 0);
       else if (kind === "postponed" || isOld) this.#retryEntry(entry, node);
       else entries.push(entry);
