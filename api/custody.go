@@ -72,7 +72,7 @@ type CoinReserve struct {
 // Queue describes the payouts that custody owes.
 type Queue struct {
 	AsOf
-	Settlement       Settlement `json:"settlement,omitzero" doc:"As in the status, but on an EVM chain from the blocks alone: a reorg or slow finality can show as a stall."`
+	Settlement       Settlement `json:"settlement,omitzero" doc:"As in the status, but on an EVM chain from the blocks alone: a reorg or a sudden delay of finality can show as a stall."`
 	LimitRefundCount int        `json:"limit_refund_count" doc:"Queued limit refunds, which go first."`
 	WithdrawalCount  int        `json:"withdrawal_count" doc:"Queued withdrawals and deposit refunds."`
 	SealedCount      int        `json:"sealed_count" doc:"Payouts in outstanding batches."`

@@ -93,3 +93,29 @@ func TestNodesAgreeAboutTheChainsStallWhileFinalityLags(t *testing.T) {
 	require.Equal(t, [2]api.SettlementState{api.SettlementStalled, api.SettlementStalled}, getStateAfterTwoMissedBlocks(0))
 	require.Equal(t, [2]api.SettlementState{api.SettlementStalled, api.SettlementPaying}, getStateAfterTwoMissedBlocks(1))
 }
+
+// STALL-700: with a finality of four heights, the chain has two more heights when a block is derived, and every heartbeat lags by two.
+func TestHeightsThatPrecedeTheDerivationOfABatchAreNoStall(t *testing.T) {
+	countBlocksUntilStall := func(lagBlocks ...uint64) (blockCount int) {
+		genesis := replaytest.NewGenesis(len(lagBlocks), 1)
+		replaytest.ConvertToEVM(genesis)
+		node := controller.New(controller.Config{Genesis: genesis}, require.Value(replay.New(genesis)))
+		n := &scriptedNode{Controller: node, t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}
+		n.ObserveLedgerHeight(genesis.Start.Height)
+		n.runAt(0)
+		n.applyEmptyBlocks(8)
+		for index, lag := range lagBlocks {
+			final, _ := n.GetCheckpoint(n.Chain().Final().Height - lag)
+			n.mempool = append(n.mempool, n.producer.NewHeartbeats(final)[index])
+		}
+		trader := replaytest.TraderAddress(0)
+		n.applyBlock(n.producer.NewDeposit(trader, replaytest.Coin, 5000, ""),
+			n.producer.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader}))
+		for ; n.GetChainSettlement().State == api.SettlementPaying; blockCount++ {
+			n.applyBlock()
+		}
+		return blockCount
+	}
+	require.Equal(t, 4, countBlocksUntilStall(2, 2, 2, 3))
+	require.Equal(t, 2, countBlocksUntilStall(2, 2, 2, 0))
+}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -52,7 +53,7 @@ func (c *Controller) updateChainExcusedHeight(head *event.Block, hasNewBranch bo
 	excusedHeight, parentHeight := head.Height, head.Height-1
 	parentExcusedHeight := *c.locateChainExcusedHeight(parentHeight)
 	switch {
-	case hasNewBranch && parentHeight <= parentExcusedHeight+c.countCollectionBlocks():
+	case hasNewBranch && parentHeight <= parentExcusedHeight:
 		excusedHeight = head.Height + ledger.FinalityDepth
 	case c.hasMissedBatch(head):
 		excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
@@ -100,7 +101,25 @@ func (c *Controller) GetSettlement() api.Settlement {
 
 // GetChainSettlement is GetSettlement from the blocks of the current chain alone, so that all nodes agree on it.
 func (c *Controller) GetChainSettlement() api.Settlement {
-	return c.describeSettlement(c.computeDelay(*c.locateChainExcusedHeight(c.chain.Head().Height)))
+	return c.describeSettlement(c.computeDelay(*c.locateChainExcusedHeight(c.chain.Head().Height) + c.countUnderivedBlocks()))
+}
+
+// countUnderivedBlocks returns how many heights an EVM chain with slow finality already has when a block is derived. No batch of that
+// block can be in them. Every heartbeat shows them as its lag.
+func (c *Controller) countUnderivedBlocks() uint64 {
+	if !c.config.Genesis.ChainID.IsEVM() {
+		return 0
+	}
+	signers, lagBlocks := c.getRegistry(), []uint64{}
+	for _, operator := range signers.Operators() {
+		if record := operator.GetSeatRecord(signers.Active()); signers.Active().GetKeyWeight(operator.Owner) > 0 && signers.GetKeyHealth(record) == registry.Healthy {
+			lagBlocks = append(lagBlocks, record.LagBlocks)
+		}
+	}
+	if len(lagBlocks) == 0 {
+		return 0
+	}
+	return slices.Min(lagBlocks)
 }
 
 func (c *Controller) describeSettlement(delay batchDelay) api.Settlement {

@@ -135,3 +135,17 @@ func TestSettlementReportsTheThresholdOfTheActiveSet(t *testing.T) {
 	require.Equal(t, vote.Value, n.Chain().State().Signers().Parameters()[protocol.ThresholdBasisPoints])
 	require.Equal(t, 7_000, n.GetSettlement().ThresholdBasisPoints)
 }
+
+// STALL-701: each node measures its own round trips, so they must not decide whether a fork is excused.
+func TestForkAfterAMissIsAStallWhateverTheRoundTrip(t *testing.T) {
+	for _, roundTripMs := range []uint64{10, 150} {
+		n := newLiveNode(t, 0)
+		n.producer.IntervalMs = 250
+		n.measureRoundTrip(roundTripMs)
+		n.sealRefunds(1)
+		n.applyEmptyBlocks(2)
+		n.producer.Fork(1)
+		n.applyEmptyBlocks(2)
+		require.Equal(t, api.SettlementStalled, n.GetSettlement().State)
+	}
+}

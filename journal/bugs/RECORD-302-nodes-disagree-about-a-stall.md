@@ -35,7 +35,7 @@ It excuses a reorg that the node has seen, as on the simulated ledger, and a bat
 | `/v1/queue` | Yes | Yes | No |
 | `/v1/status` | Yes | Not promised | If the node saw it |
 
-**Cost:** The two can differ for a few blocks. With finality after four heights, the queue says `stalled` at one block of each batch.
+**Cost:** The two can differ for a few blocks. With finality after four heights, the queue said `stalled` for each batch ([STALL-700](STALL-700-slow-finality-stalls-the-queue.md)).
 
 **What remains:** A node that never saw the replaced blocks has the inputs of one that was paused during a real stall. It reports the stall, which is the safe error (EVM-20).
 

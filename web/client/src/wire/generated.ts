@@ -1326,7 +1326,7 @@ export interface components {
       refused_count?: number;
       /** @description Payouts in outstanding batches. */
       sealed_count: number;
-      /** @description As in the status, but on an EVM chain from the blocks alone: a reorg or slow finality can show as a stall. */
+      /** @description As in the status, but on an EVM chain from the blocks alone: a reorg or a sudden delay of finality can show as a stall. */
       settlement?: components["schemas"]["Settlement"];
       /** @description Later blocks may exist: the node lags or cannot reach the ledger. */
       stale?: boolean;
