@@ -54,7 +54,8 @@ func (t *Trader) waitForWalletOutcome(ctx context.Context, sent *evmwallet.Sent,
 	if effect.Derived == nil {
 		return call.describeWalletEffect(effect, block, sent.Hash)
 	}
-	included := &proof.Included{ID: effect.Derived.ComputeID(t.network.ChainID), Header: block, Transaction: effect.Derived}
+	derived := call.selectDerivedTransaction(ctx, effect.Derived, block.Height)
+	included := &proof.Included{ID: derived.ComputeID(t.network.ChainID), Header: block, Transaction: derived}
 	outcome, err := call.findExchangeOutcome(ctx, included, isNew)
 	if err != nil {
 		return nil, call.newUnconfirmedError(fmt.Errorf("a finalized block includes it, but no receipt proves its outcome yet: %w", err))
@@ -98,6 +99,25 @@ func (c *walletCall) describeWalletEffect(effect evmwallet.Effect, block ledger.
 		return nil, &RefusedError{Code: CodeReverted, Message: fmt.Sprintf("EVM transaction %s moved no coin", hash)}
 	}
 	return outcome, nil
+}
+
+// selectDerivedTransaction returns sent, unless it is a deposit whose memo the deriver has skipped, which changes its id. A node's
+// word only selects the id: such a deposit is rejected, so a receipt must prove it.
+func (c *walletCall) selectDerivedTransaction(ctx context.Context, sent *ledger.Transaction, height uint64) *ledger.Transaction {
+	if sent.Operations[0].Transfer == nil || sent.Operations[0].Transfer.Memo == "" {
+		return sent
+	}
+	skipped, deposit := *sent, *sent.Operations[0].Transfer
+	deposit.Memo, skipped.Operations = ledger.UnreadableEVMMemo, []ledger.Operation{{Transfer: &deposit}}
+	for nodes := c.Client().WithMinHeight(height); ; {
+		claimed, err := nodes.LookupTransaction(ctx, skipped.ComputeID(c.network.ChainID))
+		if err == nil && len(claimed.Operations) == 1 && claimed.Operations[0].Status == api.OperationRejected {
+			return &skipped
+		}
+		if !errors.Is(err, ErrUnavailable) || !wait.Sleep(ctx, c.sender.options.PollInterval) {
+			return sent
+		}
+	}
 }
 
 // findExchangeOutcome proves what the exchange did with included. Below ConfirmFinal, a node's word on a success without a payout

@@ -6,6 +6,10 @@ import (
 	"regexp"
 )
 
+// UnreadableEVMMemo replaces an EVM deposit's memo that must not run, or that exceeds its height's budget. It is no command, so the
+// exchange refunds the deposit to its sender.
+const UnreadableEVMMemo = "unreadable"
+
 var (
 	ledgerAddressPattern = regexp.MustCompile(`(?i)kal1[0-9a-z]{38}`)
 	evmAddressPattern    = regexp.MustCompile(`\b0x[0-9a-fA-F]{40}\b`)

@@ -15,7 +15,7 @@ import (
 )
 
 // UnreadableMemo replaces a memo that must not run. It is no command, so the exchange refunds the deposit to its sender.
-const UnreadableMemo = "unreadable"
+const UnreadableMemo = ledger.UnreadableEVMMemo
 
 // deposit is a derived transfer and the log that it comes from.
 type deposit struct {

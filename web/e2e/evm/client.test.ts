@@ -22,7 +22,7 @@ import {
 import { type Address, erc20Abi, type Hex, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 import { test, type TestContext } from "vitest";
-import { CUSTODY_ABI, EvmDevnet } from "./devnet.js";
+import { CUSTODY_ABI, EvmDevnet, TestWallet } from "./devnet.js";
 
 const devnet = new EvmDevnet();
 const USD = 1_000_000n;
@@ -317,4 +317,20 @@ test.concurrent("concurrent deposits with a memo each get their own allowance", 
   const client = await devnet.connectClient(devnet.takeWallet());
   const deposits = await Promise.all([0, 1].map(() => client.deposit("USD", "5", "deposit")));
   expect(deposits.map(({ info }) => info.status)).toEqual(["credited", "credited"]);
+});
+
+// WALLET-3. The deriver replaces a memo that is no UTF-8 as it does a skipped one, and the wallet hides that change from the client.
+test.concurrent("a deposit whose memo the deriver skips ends with its refund", async ({ expect }) => {
+  const [wallet, memo] = [devnet.takeWallet(), "deposit     "];
+  const [sentHex, invalidHex] = [toHex(memo).slice(2), "fe".repeat(memo.length)];
+  const replaceHex = (value: unknown, original: string, replacement: string) =>
+    JSON.parse(JSON.stringify(value).replaceAll(original, replacement));
+  const upstream = new TestWallet(wallet.viem);
+  wallet.intercept = async (request) =>
+    replaceHex(await upstream.request(replaceHex(request, sentHex, invalidHex)), invalidHex, sentHex);
+  const initialUsd = await devnet.readUsd(wallet, wallet.address);
+  const submission = await (await devnet.connectClient(wallet)).submitDeposit("USD", "5", memo);
+  await submission.waitUntilFinal();
+  expect(submission.progress.outcome?.operations[0].deposit).toMatchObject({ status: "refunded", final: true });
+  expect(await devnet.readUsd(wallet, wallet.address)).toBe(initialUsd);
 });

@@ -33,6 +33,8 @@ const FALSE_CLAIMS_MAX = 3;
 /** A node may withhold an outcome or a receipt, so the next is asked after this many polls. */
 const POLLS_PER_NODE = 8;
 const LOG_INDEX_BITS = 24n;
+/** The deriver gives it to a deposit whose memo exceeds the budget of its height. The exchange refunds that deposit. */
+const UNREADABLE_MEMO = "unreadable";
 
 /** The part of a SubmissionRecord that only a wallet's call has. */
 export interface WalletRecord extends SentCall {
@@ -204,15 +206,22 @@ export class WalletTracker {
 
   async #proveOutcome(submission: Submission, log: EvmLog, height: number): Promise<void> {
     const [{ chainId }, sender] = [this.pool.trust.requireEvm().network, this.wallet.address];
-    const { operations } = readTransaction(new ByteReader(base64.decode(submission.record.encoded)));
+    const sent = readTransaction(new ByteReader(base64.decode(submission.record.encoded)))
+      .operations[0] as LedgerOperation;
     const sequence = (BigInt(log.blockNumber) << LOG_INDEX_BITS) | BigInt(log.logIndex);
-    const encoded = encodeDerivedTransaction(sender, sequence, operations[0] as LedgerOperation);
-    const id = hex.encode(computeTransactionId(chainId, encoded));
+    const lookUpOperation = async (url: string, operation: LedgerOperation) => {
+      const id = hex.encode(computeTransactionId(chainId, encodeDerivedTransaction(sender, sequence, operation)));
+      const claim = await this.pool.getFromNode<wire.TransactionLookup>(url, `/v1/transactions/${id}`);
+      if (!claim.inclusion) throw new MissingProof("the node has not applied its block");
+      return { id, claim, operations: [operation] };
+    };
     for (let pollCount = 1, falseClaimCount = 0; ; pollCount++, await this.#waitForPoll()) {
       const url = this.pool.currentUrl;
       try {
-        const claim = await this.pool.getFromNode<wire.TransactionLookup>(url, `/v1/transactions/${id}`);
-        if (!claim.inclusion) throw new MissingProof("the node has not applied its block");
+        const { id, claim, operations } = await lookUpOperation(url, sent).catch((error: unknown) => {
+          if (sent.kind === "data" || !sent.memo) throw error;
+          return lookUpOperation(url, { ...sent, memo: UNREADABLE_MEMO });
+        });
         const outcome = { ...removeLimitRefunds(claim), id };
         const isPaid = outcome.operations.every(({ payout }) => !payout || isSettled(payout));
         submission.setProgress({ stage: "included", outcome: maskOutcome(outcome) }, true);
