@@ -2,7 +2,6 @@ package evmrpc
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"time"
 
@@ -15,8 +14,6 @@ const (
 	// attemptsMax attempts span about 45 s, which outlasts a provider's rate limit and the usual lag of a backend.
 	attemptsMax                      = 10
 	retryDelayInitial, retryDelayMax = 250 * time.Millisecond, 10 * time.Second
-	// ListLogs doubles its range after this many successes in a row.
-	wideningCount = 8
 )
 
 // Retry calls read until it succeeds, with growing delays. It returns the error of the last of attemptsMax attempts.
@@ -31,8 +28,9 @@ func (c *Client) Retry(ctx context.Context, read func() error) error {
 	return err
 }
 
-func (c *Client) requestLogs(ctx context.Context, contract ledger.Address, topics [][]Hash, blocks map[string]any) ([]Log, error) {
-	filter := map[string]any{"address": Data(contract[:]), "topics": append([][]Hash{}, topics...)}
+// requestLogs takes one contract or a list of them as address.
+func (c *Client) requestLogs(ctx context.Context, address any, topics [][]Hash, blocks map[string]any) ([]Log, error) {
+	filter := map[string]any{"address": address, "topics": append([][]Hash{}, topics...)}
 	maps.Copy(filter, blocks)
 	logs, err := getOptional[[]Log](ctx, c, "the list of logs with filter", "eth_getLogs", filter)
 	if err != nil {
@@ -48,44 +46,5 @@ func (c *Client) ListBlockLogs(ctx context.Context, contract ledger.Address, num
 	if err != nil {
 		return nil, err
 	}
-	return c.requestLogs(ctx, contract, topics, map[string]any{"blockHash": header.Hash})
-}
-
-// ListLogs is ListBlockLogs for the finalized blocks from firstNumber to lastNumber. It narrows a range that the endpoint
-// refuses, and retries a single block.
-//
-// An old backend ends a range at its own head without an error. So ListLogs first waits until the endpoint has the last
-// block's logs. A load balancer may still pass a range to another backend: only the result for a single block is certain.
-func (c *Client) ListLogs(ctx context.Context, contract ledger.Address, firstNumber, lastNumber uint64, topics ...[]Hash) (logs []Log, err error) {
-	listBlock := func(number uint64) (logs []Log, err error) {
-		err = c.Retry(ctx, func() (err error) {
-			logs, err = c.ListBlockLogs(ctx, contract, number, topics...)
-			return err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("list the logs of block %d: %w", number, err)
-		}
-		return logs, nil
-	}
-	if firstNumber > lastNumber {
-		return nil, nil
-	}
-	lastLogs, err := listBlock(lastNumber)
-	for blockCount, successCount := lastNumber-firstNumber, 0; err == nil && firstNumber < lastNumber; {
-		var page []Log
-		if blockCount = min(blockCount, lastNumber-firstNumber); blockCount == 1 {
-			page, err = listBlock(firstNumber)
-		} else if page, err = c.requestLogs(ctx, contract, topics, map[string]any{"fromBlock": Quantity(firstNumber), "toBlock": Quantity(firstNumber + blockCount - 1)}); err != nil {
-			blockCount, successCount, err = blockCount/2, 0, nil
-			continue
-		}
-		logs, firstNumber = append(logs, page...), firstNumber+blockCount
-		if successCount++; successCount%wideningCount == 0 {
-			blockCount *= 2
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return append(logs, lastLogs...), nil
+	return c.requestLogs(ctx, Data(contract[:]), topics, map[string]any{"blockHash": header.Hash})
 }

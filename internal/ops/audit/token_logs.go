@@ -94,23 +94,9 @@ func (c *tokenLogCheck) compareLogs(ctx context.Context) error {
 	if ledger.Hash(header.Hash) != head.Checkpoint.BlockHash {
 		return fmt.Errorf("the EVM endpoint has block %d with hash %s, but the deriver has %s: one of them is on a false branch", lastNumber, header.Hash, head.Checkpoint.BlockHash)
 	}
-	logged := loggedTransfers{}
-	if err := c.readLogs(ctx, logged, firstNumber, lastNumber); err != nil {
+	logged, err := c.readLogs(ctx, firstNumber, lastNumber)
+	if err != nil {
 		return err
-	}
-	// A lagging backend can shorten the reply for a range, but not that for a single block.
-	differingHeights := map[uint64]bool{}
-	expected, _ := c.carryRemainders(logged)
-	for _, transfer := range c.listDifferences(expected) {
-		differingHeights[transfer.Height] = true
-	}
-	maps.DeleteFunc(logged, func(transfer tokenTransfer, _ loggedSum) bool { return differingHeights[transfer.Height] })
-	for height := range differingHeights {
-		for number, endNumber := c.genesis.EVM.GetBlockRange(height); number <= endNumber; number++ {
-			if err := c.readLogs(ctx, logged, number, number); err != nil {
-				return err
-			}
-		}
 	}
 	c.reportDifferences(logged)
 	c.checkedHeight = head.Height
@@ -149,20 +135,23 @@ func (c *tokenLogCheck) carryRemainders(logged loggedTransfers) (expected logged
 	return expected, remainders
 }
 
-func (c *tokenLogCheck) readLogs(ctx context.Context, logged loggedTransfers, firstNumber, lastNumber uint64) error {
+func (c *tokenLogCheck) readLogs(ctx context.Context, firstNumber, lastNumber uint64) (loggedTransfers, error) {
 	custody := evmrpc.ConvertAddressToTopic(c.genesis.Custody.Address)
+	directions := [][][]evmrpc.Hash{{{transferTopic}, {custody}}, {{transferTopic}, nil, {custody}}}
+	var filters []evmrpc.LogFilter
 	for _, coin := range c.genesis.EVM.Coins {
-		for _, topics := range [][][]evmrpc.Hash{{{transferTopic}, {custody}}, {{transferTopic}, nil, {custody}}} {
-			logs, err := c.endpoint.ListLogs(ctx, coin.Token, firstNumber, lastNumber, topics...)
-			if err != nil {
-				return err
-			}
-			for _, entry := range logs {
-				c.addLog(logged, coin, entry)
-			}
+		for _, topics := range directions {
+			filters = append(filters, evmrpc.LogFilter{Contract: coin.Token, Topics: topics})
 		}
 	}
-	return nil
+	lists, err := c.endpoint.ListFilteredLogs(ctx, firstNumber, lastNumber, filters...)
+	logged := loggedTransfers{}
+	for index, logs := range lists {
+		for _, entry := range logs {
+			c.addLog(logged, c.genesis.EVM.Coins[index/len(directions)], entry)
+		}
+	}
+	return logged, err
 }
 
 // addLog omits a mint, a transfer from custody to itself and a remainder that the deriver drops, none of which is a deposit.

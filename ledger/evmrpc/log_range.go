@@ -1,0 +1,143 @@
+package evmrpc
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// ListFilteredLogs doubles its range after this many successes in a row.
+const wideningCount = 8
+
+// LogFilter selects logs of Contract. Each element of Topics lists the accepted values of one topic, and nil accepts all.
+type LogFilter struct {
+	Contract ledger.Address
+	Topics   [][]Hash
+}
+
+func (f LogFilter) selectLogs(logs []Log) []Log {
+	return slices.DeleteFunc(slices.Clone(logs), func(entry Log) bool {
+		if entry.Address != f.Contract || len(entry.Topics) < len(f.Topics) {
+			return true
+		}
+		for index, accepted := range f.Topics {
+			if len(accepted) > 0 && !slices.Contains(accepted, entry.Topics[index]) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// ListLogs is ListFilteredLogs with one filter.
+func (c *Client) ListLogs(ctx context.Context, contract ledger.Address, firstNumber, lastNumber uint64, topics ...[]Hash) ([]Log, error) {
+	lists, err := c.ListFilteredLogs(ctx, firstNumber, lastNumber, LogFilter{contract, topics})
+	if err != nil {
+		return nil, err
+	}
+	return lists[0], nil
+}
+
+// ListFilteredLogs returns the logs of each filter in the finalized blocks from firstNumber to lastNumber, in the chain's order. It narrows
+// a range that the endpoint refuses, and retries a single block.
+//
+// An old backend ends a range at its own head without an error, and a load balancer can pass any request to one. So each range ends
+// with a sentinel: a log of any contract, known from its block's receipts, that the reply must contain. Blocks without a usable log are read singly.
+func (c *Client) ListFilteredLogs(ctx context.Context, firstNumber, lastNumber uint64, filters ...LogFilter) ([][]Log, error) {
+	topicCount := 0
+	for _, filter := range filters {
+		topicCount = max(topicCount, len(filter.Topics))
+	}
+	reversed := make([][]Log, len(filters))
+	prependLogs := func(index int, logs []Log) {
+		selected := filters[index].selectLogs(logs)
+		slices.Reverse(selected)
+		reversed[index] = append(reversed[index], selected...)
+	}
+	blockCount, successCount := lastNumber-firstNumber+1, 0
+	for endNumber := lastNumber + 1; endNumber > firstNumber; {
+		blockLogs, err := c.listReceiptLogs(ctx, endNumber-1)
+		if err != nil {
+			return nil, err
+		}
+		lists, readCount := slices.Repeat([][]Log{blockLogs}, len(filters)), uint64(1)
+		if sentinelIndex := slices.IndexFunc(blockLogs, func(entry Log) bool { return len(entry.Topics) >= topicCount }); sentinelIndex >= 0 {
+			for blockCount = min(blockCount, endNumber-firstNumber); blockCount > 1; blockCount, successCount = blockCount/2, 0 {
+				if rangeLists, isComplete := c.requestRange(ctx, endNumber-blockCount, blockLogs[sentinelIndex], filters); isComplete {
+					lists, readCount = rangeLists, blockCount
+					break
+				}
+			}
+			if successCount++; successCount%wideningCount == 0 {
+				blockCount *= 2
+			}
+		}
+		for index, logs := range lists {
+			prependLogs(index, logs)
+		}
+		endNumber -= readCount
+	}
+	for _, logs := range reversed {
+		slices.Reverse(logs)
+	}
+	return reversed, nil
+}
+
+type bloomHeader struct {
+	Hash      Hash `json:"hash"`
+	LogsBloom Data `json:"logsBloom"`
+}
+
+func (h *bloomHeader) hasNoLogs() bool {
+	return len(h.LogsBloom) > 0 && !slices.ContainsFunc(h.LogsBloom, func(bits byte) bool { return bits != 0 })
+}
+
+// listReceiptLogs returns every log of the canonical block with number. It names the block by its hash, so a backend that lacks it fails.
+func (c *Client) listReceiptLogs(ctx context.Context, number uint64) (logs []Log, err error) {
+	err = c.Retry(ctx, func() error {
+		header, err := getOptional[bloomHeader](ctx, c, "block", "eth_getBlockByNumber", Quantity(number), false)
+		if err != nil || header.hasNoLogs() {
+			return err
+		}
+		receipts, err := getOptional[[]Receipt](ctx, c, "the list of receipts of block", "eth_getBlockReceipts", header.Hash)
+		if err != nil {
+			return err
+		}
+		for _, receipt := range *receipts {
+			logs = append(logs, receipt.Logs...)
+		}
+		if len(logs) == 0 {
+			return fmt.Errorf("the logs in its bloom filter are %w", ErrNotFound)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the logs of block %d: %w", number, err)
+	}
+	return logs, nil
+}
+
+// requestRange returns a superset of the logs of each filter, from block firstNumber to that of sentinel. isComplete is false if the
+// endpoint refuses a request, or if a reply lacks sentinel.
+func (c *Client) requestRange(ctx context.Context, firstNumber uint64, sentinel Log, filters []LogFilter) (lists [][]Log, isComplete bool) {
+	for _, filter := range filters {
+		topics := slices.Clone(filter.Topics)
+		for index, accepted := range topics {
+			if len(accepted) > 0 && !slices.Contains(accepted, sentinel.Topics[index]) {
+				topics[index] = append(slices.Clip(accepted), sentinel.Topics[index])
+			}
+		}
+		contracts := []Data{filter.Contract[:]}
+		if sentinel.Address != filter.Contract {
+			contracts = append(contracts, sentinel.Address[:])
+		}
+		logs, err := c.requestLogs(ctx, contracts, topics, map[string]any{"fromBlock": Quantity(firstNumber), "toBlock": sentinel.BlockNumber})
+		if err != nil || !slices.ContainsFunc(logs, func(entry Log) bool { return entry.BlockHash == sentinel.BlockHash }) {
+			return nil, false
+		}
+		lists = append(lists, logs)
+	}
+	return lists, true
+}
