@@ -6,6 +6,6 @@
 
 **Fix.** The index stores the hash of its last block, and is rebuilt if the chain lacks that block. LEDGER-31 covers an index of an earlier release.
 
-**Cost.** A crash between a fork and its indexing also causes a rebuild.
+**Cost.** A crash between a fork and its indexing also caused a rebuild, until [PEAK-700](PEAK-700-fork-and-crash-delete-the-index.md).
 
 **Tests.** `TestIndexOfAbandonedBlocksIsRebuilt`.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,6 +21,8 @@ const (
 	prefixIndexedHeight
 	// prefixIndexedHash holds the hash of the block at that height. Releases up to c6e7c95 stored none.
 	prefixIndexedHash
+	// prefixIndexedTip holds an indexedTip. Releases up to 699c950e stored none.
+	prefixIndexedTip
 )
 
 // transactionKeyBytes is how much of a transaction id is indexed. Matching another's id in 16 bytes
@@ -64,7 +65,8 @@ func OpenIndex(
 // Close releases the database.
 func (i *Index) Close() error { return i.database.Close() }
 
-// LoadHeight returns the height of the last block that SaveBlock stored, or 0. It fails if the Chain lacks that block, as after
+// LoadHeight returns the height of the last block that SaveBlock stored, or 0. A fork may have replaced the blocks that were not final
+// at that height, so the caller indexes those again. It fails if the Chain lacks that block for another reason, as after
 // a recovery: the blocks that replace abandoned ones have their heights and branches. It also fails without a stored hash,
 // because any part of such an index may describe abandoned blocks.
 func (i *Index) LoadHeight() (height uint64, err error) {
@@ -79,12 +81,16 @@ func (i *Index) LoadHeight() (height uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	expected := header.ComputeHash(i.chainID)
-	switch actual, err := loadBytes(i.database, []byte{prefixIndexedHash}); {
-	case err != nil:
+	encoded, err := loadBytes(i.database, []byte{prefixIndexedHash})
+	if err != nil {
 		return 0, fmt.Errorf("load the hash of indexed block %d: %w", height, err)
-	case !bytes.Equal(actual, expected[:]):
-		return 0, fmt.Errorf("indexed block %d has hash %x, expected %s", height, actual, expected)
+	}
+	var actual ledger.Hash
+	copy(actual[:], encoded)
+	if expected := header.ComputeHash(i.chainID); actual != expected {
+		if isReplaced, err := i.isReplacedByFork(height, actual); !isReplaced {
+			return 0, errors.Join(fmt.Errorf("indexed block %d has hash %s, expected %s", height, actual, expected), err)
+		}
 	}
 	return height, nil
 }
@@ -109,8 +115,7 @@ func (i *Index) SaveBlock(block *ledger.Block) error {
 			return err
 		}
 	}
-	hash := block.ComputeHash(i.chainID)
-	if err := errors.Join(putJSON(batch, []byte{prefixIndexedHeight}, block.Height), batch.Set([]byte{prefixIndexedHash}, hash[:], nil)); err != nil {
+	if err := i.putTip(batch, &block.Header); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)
