@@ -128,7 +128,7 @@ func TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing
 	for _, test := range []struct {
 		fillerCoins                           uint64
 		olderAccountCount, expectedBlockCount int
-	}{{500_000, 124, 1}, {374, 125, 4}, {376, 125, 0}} {
+	}{{500_000, 124, 1}, {374, 125, 1}, {376, 125, 0}} {
 		traderIndex := test.olderAccountCount + 1
 		balances := slices.Concat([]uint64{0}, slices.Repeat([]uint64{1}, smallAccountCount), []uint64{test.fillerCoins * coinUnits})
 		f, richIndex := newUnsignedFixture(slices.Insert(balances, traderIndex, coinUnits), ledgersim.Options{}), len(balances)
@@ -157,12 +157,12 @@ func TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing
 }
 
 // isDepositIncludedBesideOrders reports whether 8 blocks include the deposit of a trader with 1 coin and busyLaneCount lanes
-// of orders, beside 250 payouts a block and a filler with 250 coins.
-func isDepositIncludedBesideOrders(busyLaneCount uint64) bool {
+// of orders, beside 250 payouts a block and a filler with fillerCoins. The congestion starts after emptyBlockCount blocks.
+func isDepositIncludedBesideOrders(busyLaneCount, fillerCoins uint64, emptyBlockCount int) bool {
 	const smallAccountCount, richIndex, traderIndex, orderCount = 125, 126, 127, 10
-	balances := slices.Concat([]uint64{coinUnits}, slices.Repeat([]uint64{1}, smallAccountCount), []uint64{250 * coinUnits, coinUnits})
+	balances := slices.Concat([]uint64{coinUnits}, slices.Repeat([]uint64{1}, smallAccountCount), []uint64{fillerCoins * coinUnits, coinUnits})
 	f := newUnsignedFixture(balances, ledgersim.Options{})
-	for range 3 { // The congestion starts in a fourth block.
+	for range emptyBlockCount {
 		f.ProduceBlock(0)
 	}
 	f.submitNext(traderIndex, newTransfers(1, recipient, 1))
@@ -184,13 +184,17 @@ func isDepositIncludedBesideOrders(busyLaneCount uint64) bool {
 	return f.countExecuted(traderIndex) == 1
 }
 
-// This is the expected failure of LEDGER-164.
-func TestOrdersInTwoLanesAreExpectedToLowerWhatAFillerNeedsToExcludeADeposit(t *testing.T) {
+// LEDGER-164: the bound holds for any number of busy lanes, and wherever the fourth block falls in a slot round.
+func TestBusyLanesBesidePayoutsDoNotLowerWhatAFillerNeedsToExcludeADeposit(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, true, isDepositIncludedBesideOrders(1))
-	if isDepositIncludedBesideOrders(2) {
-		t.Fatal("a block included the deposit, but LEDGER-164 is marked as expected to fail")
+	for busyLaneCount := range uint64(ledger.LaneCount) {
+		for emptyBlockCount := range 4 {
+			if !isDepositIncludedBesideOrders(busyLaneCount, 374, emptyBlockCount) {
+				t.Errorf("the deposit was excluded with %d busy lanes after %d empty blocks", busyLaneCount, emptyBlockCount)
+			}
+		}
 	}
+	require.Equal(t, false, isDepositIncludedBesideOrders(2, 377, 3))
 }
 
 // countBlocksUntilDeposit returns the blocks that the deposit of a trader with 1 coin takes while payouts leave 100 slots in

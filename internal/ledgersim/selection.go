@@ -158,14 +158,16 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	laneUses := make([]uint32, len(s.items))
 	chargeOrder := sortByRank(unselected, func(index uint32) uint32 {
 		item := &s.items[index]
-		laneUses[index] = uint32(min(int(max(laneUses[item.lanePredecessor], laneUses[item.authorityChange]))+computeUse(item.size), laneUseMax))
+		// A slot counts as one lane's part of bytesPerTransfer, so the bytes of all lanes before a transfer cannot raise its rank.
+		laneUse := max(item.size.bytes, item.size.weightBytes, item.size.transfers*bytesPerTransfer/ledger.LaneCount)
+		laneUses[index] = uint32(min(int(max(laneUses[item.lanePredecessor], laneUses[item.authorityChange]))+laneUse, laneUseMax))
 		return laneUses[index]
 	})
 	uses, ranks, slotCount := make([]int, len(s.senders)), make([]uint32, len(s.items)), s.remaining.transfers
 	totals := make([]capacity, len(s.senders))
 	byBalance := sortByRank(chargeOrder, func(index uint32) uint32 {
 		item := &s.items[index]
-		uses[item.sender] += computeUse(item.size)
+		uses[item.sender] += max(item.size.bytes, item.size.weightBytes)
 		totals[item.sender] = totals[item.sender].add(item.size)
 		use, weight := float32(uses[item.sender]), s.senders[item.sender].weight
 		if item.size.transfers > 0 {

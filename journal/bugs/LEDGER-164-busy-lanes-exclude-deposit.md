@@ -8,7 +8,12 @@ It is included with one busy lane, as Kaldera's clients use, with 0 or 400 payou
 **Cause.** A transfer counts as 1/500 of a block, so as many bytes of each other lane are charged before it. Only every fourth block lifts that.
 The slot round has two blocks here, so that block is always its first, in which the filler needs only half the balance.
 
-**Open.** Three changes were considered, and none was built:
+**Fix.** When a sender's lanes are interleaved, a slot counts as a quarter of 1/500 of a block. The three other lanes then put fewer bytes before the transfer than its slot is worth, so its rank
+is that of the slot alone. A transaction without transfers now ranks only by its sender's bytes, so the earlier transfer does not delay a cancel. A filler's bytes and slots each stay within its share.
+
+**Cost.** No further pass or sort. A deposit beside three busy lanes no longer waits for the fourth block.
+
+Three other changes were rejected by reasoning:
 
 | Change | Objection |
 |---|---|
@@ -16,4 +21,4 @@ The slot round has two blocks here, so that block is always its first, in which 
 | Rank a transfer only by its sender's transactions with transfers | A filler gets its share of the bytes twice, by adding data to transfers. |
 | Charge the transfer before the other lanes | The sender's cancels then rank behind 1/500 of a block. |
 
-**Test.** `TestOrdersInTwoLanesAreExpectedToLowerWhatAFillerNeedsToExcludeADeposit` is the expected failure.
+**Test.** `TestBusyLanesBesidePayoutsDoNotLowerWhatAFillerNeedsToExcludeADeposit`. One case of `TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit` now expects the first block instead of the fourth.

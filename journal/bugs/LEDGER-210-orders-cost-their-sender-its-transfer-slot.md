@@ -12,4 +12,4 @@ A filler's bytes and slots each stay within its share in step 2, and each accoun
 
 **Test.** `TestOrdersOfItsSenderDoNotLowerWhatAFillerNeedsToExcludeADeposit` fails without either half of the fix.
 
-**Open.** [LEDGER-164](LEDGER-164-busy-lanes-exclude-deposit.md).
+**The rest** was [LEDGER-164](LEDGER-164-busy-lanes-exclude-deposit.md).
