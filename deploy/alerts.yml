@@ -47,7 +47,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The largest limit refunds would take more than 120 s.
-          action: Give custody priority on the ledger and turn wait_for_finality off, or silence this alert.
+          action: Give custody sole priority on the ledger with --witness and turn wait_for_finality off, or silence this alert.
 
       - alert: KalderaPayoutsStalled
         expr: kaldera_settlement_stalled == 1

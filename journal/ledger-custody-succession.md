@@ -14,7 +14,7 @@ its genesis nor, after pruning, its blocks. So a rule must trust the spare key, 
 
 ## Options
 
-Only the two that say so were built.
+Only the two that say so were built. [The last section](#sharing-while-the-role-is-contested) softens the chosen one.
 
 | Rule | Result |
 |---|---|
@@ -44,3 +44,18 @@ Each spare address therefore has one attempt, in public.
 - An unused spare account has no priority, so thieves could exclude its handover. That one transaction goes first, and the export creates the operators' accounts after it.
 - `replacesCustody` reads the predecessor's records at the handover and a day later. `--witness` cannot be recorded that way, so [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) remains.
 - A closed exchange without a successor keeps the role. `refuses_transfers` is set before the closing payouts, which need priority, and nothing on the ledger marks `closed`.
+
+## Sharing while the role is contested
+
+The chosen rule gave everything to one side, so the relaunch that 0.5.0 documents failed even with silent thieves ([ROLE-700](bugs/ROLE-700-successor-has-no-share.md)).
+Any exclusive rule fails one of the two histories. But a power that can be divided needs no decision, so the loser of that rule is now a claimant.
+
+| Power | Choice | Rejected, by reasoning |
+|---|---|---|
+| Transfer slots | The active accounts alternate by height. | Half of each block: a batch has up to 500 transfers and is indivisible. Passing on an unused block: the hostile side would exclude the other's deposits. |
+| Bytes | The first account gets at most half. | No cap: a spare key would exclude the heartbeats of an exchange that is stalled, and so counts as idle. |
+| A resume | Either threshold. The claimant's counts after 60 s, and not for a head that is an hour old while custody was sending. | Both thresholds: each side has a veto. Custody's alone: thieves have one. No limit on the age: a spare key confirms yesterday's backup. |
+| Shards, time, a producer key | Custody alone. | Sharing them gives a spare key new ways to delay blocks, and the ledger's operator attends a handover anyway. |
+
+The price is paid to the holder of a leaked spare key, after a public handover that raises an alert. It can halve the transfer slots, and confirm a disk that is up to an hour old
+if no node, mirror or replica objects for 60 s. In 0.5.0 one transaction gave it all slots, and the sole say in a resume at any age.

@@ -173,8 +173,8 @@ func printGenesisSummary(output io.Writer, summary *launch.Summary) {
 	})
 	printCatalog(output, summary)
 	if !summary.HasCustodyPriority && summary.EVM == nil {
-		fmt.Fprintln(output, "\nThe ledger gives custody no priority, so deposits can delay limit refunds beyond their deadline.\n"+
-			"To give it priority, the ledger's operator restarts every replica with --witness "+summary.Custody.String()+".")
+		fmt.Fprintln(output, "\nThe ledger gives custody no priority, or only a share of it, so deposits can delay limit refunds beyond their deadline.\n"+
+			"To give it full priority, the ledger's operator restarts every replica with --witness "+summary.Custody.String()+".")
 	}
 	if report := summary.Restitution; report != nil {
 		printRestitution(output, report, summary.BondAsset)

@@ -24,7 +24,7 @@ func (l *Ledger) ScreenCandidates(candidates []Candidate) {
 	for index := range candidates {
 		if candidate := &candidates[index]; candidate.refusal == nil {
 			candidate.refusal = l.screenCandidate(candidate.entry)
-			candidate.isPriority = candidate.refusal == nil && l.isCustody(candidate.entry.senderIndex)
+			candidate.isPriority = candidate.refusal == nil && l.hasPriority(candidate.entry.senderIndex)
 			if candidate.isPriority {
 				candidate.priorityProof = l.state.findOwnSignature(&l.state.accounts[candidate.entry.senderIndex], candidate.signatures)
 			}
@@ -105,7 +105,7 @@ func (l *Ledger) getPendingSender(accountIndex int) *pendingSender {
 	if sender := l.getMempool().senders[accountIndex]; sender != nil {
 		return sender
 	}
-	return &pendingSender{accountIndex: accountIndex, isPriority: l.isCustody(accountIndex)}
+	return &pendingSender{accountIndex: accountIndex, isPriority: l.hasPriority(accountIndex)}
 }
 
 // screenEntry checks the rules that earlier submissions cannot turn in offered's favour, and sets

@@ -1,28 +1,35 @@
 package ledgersim
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
-// The genesis lists the accounts that may become custody, and one account at a time has priority. That is mempool policy,
+// The genesis lists the accounts that may become custody, and one account has priority in each block. That is mempool policy,
 // so no replay depends on it. See journal/ledger-custody-succession.md.
 
 // custodyIdleMsMax is four checkpoint intervals of an exchange with the default parameters.
 const custodyIdleMsMax = 120_000
 
-// SetCustody gives priority to address alone, also for its pending transactions. The zero address gives it to none.
+// SetCustody gives priority to address, also for its pending transactions. The zero address gives it to none.
 // A new Ledger gives it to the first listed account.
-func (l *Ledger) SetCustody(address ledger.Address) {
-	if address == l.custody {
+//
+// claimants are listed accounts with operators that have not taken the role from address. The ledger cannot tell which side
+// is honest, so each has priority in a share of the blocks.
+func (l *Ledger) SetCustody(address ledger.Address, claimants ...ledger.Address) {
+	if address == l.custody && slices.Equal(claimants, l.claimants) {
 		return
 	}
-	l.custody, l.custodySendingHeight = address, l.Head().Height
-	l.reserveHolders, l.signerAccounts = nil, signerAccounts{}
-	l.reserveHolders.addKeysOf(l.getCustodyAuthority())
+	if address != l.custody {
+		l.custody, l.custodySendingHeight, l.reserveHolders = address, l.Head().Height, nil
+		l.reserveHolders.addKeysOf(l.getCustodyAuthority())
+	}
+	l.claimants, l.signerAccounts = claimants, signerAccounts{}
 	pool := l.getMempool()
 	pool.ordinaryBytes, pool.evictionIndex = 0, nil
 	for _, sender := range pool.senders {
-		sender.isPriority, sender.eviction = l.isCustody(sender.accountIndex), evictionState{}
+		sender.isPriority, sender.eviction = l.hasPriority(sender.accountIndex), evictionState{}
 		if !sender.isPriority {
 			pool.ordinaryBytes += sender.mempoolBytes
 		}
@@ -58,8 +65,27 @@ func (s *state) findFirstListedAddress() ledger.Address {
 	return ledger.Address{}
 }
 
-func (l *Ledger) isCustody(accountIndex int) bool {
-	return l.state.accounts[accountIndex].address == l.custody
+// hasPriority reports whether the account is custody or a claimant.
+func (l *Ledger) hasPriority(accountIndex int) bool {
+	address := l.state.accounts[accountIndex].address
+	return address == l.custody || slices.Contains(l.claimants, address)
+}
+
+// selectFirstSender returns the account whose transactions go first in the next block. Custody and the claimants alternate, except
+// those that have neither a pending nor a recent transaction. A block stays with its account even if that has nothing pending,
+// because the other could take every slot from its deposits.
+func (l *Ledger) selectFirstSender() ledger.Address {
+	height := l.Head().Height
+	active := slices.DeleteFunc(append([]ledger.Address{l.custody}, l.claimants...), func(address ledger.Address) bool {
+		sendingHeight, hasSent := l.listedSendingHeights[address]
+		index, exists := l.state.indexes[address]
+		hasPending := exists && l.getMempool().senders[index] != nil
+		return !hasPending && (!hasSent || height > sendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax))
+	})
+	if len(active) == 0 {
+		return l.custody
+	}
+	return active[height%uint64(len(active))]
 }
 
 // getCustodyAuthority returns nil if there is no custody account, or if it has no explicit authority.

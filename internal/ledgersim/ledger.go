@@ -70,6 +70,9 @@ type Ledger struct {
 	// head at which it got priority.
 	custody              ledger.Address
 	custodySendingHeight uint64
+	// claimants share the priority of custody. listedSendingHeights holds the last block with a transaction of each listed account.
+	claimants            []ledger.Address
+	listedSendingHeights map[ledger.Address]uint64
 	// fairShareHeight follows the last block that selected a batch without priority first, and selects none first.
 	// Any sender can imitate a batch, and would otherwise take every transfer slot of every block.
 	fairShareHeight uint64
@@ -113,6 +116,7 @@ func newLedger(initial *state, final *Block, producer *ledger.PrivateKey, option
 	created := &Ledger{
 		producerKeys: ledger.NewProducerKeys(options.FirstKey),
 		options:      options, producer: producer, state: initial, mempool: newMempool(), blocks: []*Block{final}, headerVersion: final.Version(),
+		listedSendingHeights: map[ledger.Address]uint64{},
 	}
 	for index := range initial.accounts {
 		initial.additionalKeyCount += countAdditionalKeys(initial.accounts[index].authority)
@@ -184,6 +188,9 @@ func (l *Ledger) DiscardMempool() { l.mempool = newMempool() }
 func (l *Ledger) appendBlock(block *Block, record *undoRecord) {
 	block.AuthorityAccounts = l.state.describeAuthorityAccounts(record.entries, block.Height)
 	for _, executed := range record.entries {
+		if l.state.accounts[executed.senderIndex].isListed {
+			l.listedSendingHeights[executed.Sender] = block.Height
+		}
 		if executed.Sender == l.custody {
 			l.custodySendingHeight = block.Height
 			l.reserveHolders.addKeysOf(executed.nextAuthority)

@@ -37,7 +37,7 @@ func (h *reserveHolders) addKeysOf(authority *ledger.Authority) {
 	}
 }
 
-// listReserveAccounts returns two sets of account indexes. The first has the current keys and their substitutes.
+// listReserveAccounts returns two sets of account indexes. The first has the current keys and their substitutes, also of claimants.
 // The second has the former keys and the seats' owners. owners has only the latter.
 func (l *Ledger) listReserveAccounts() (groups []map[int]bool, owners map[int]bool) {
 	current, others, owners := map[int]bool{}, map[int]bool{}, map[int]bool{}
@@ -54,13 +54,26 @@ func (l *Ledger) listReserveAccounts() (groups []map[int]bool, owners map[int]bo
 			addAccount(others, holder.address)
 		}
 	}
-	if authority.HasOwners() {
-		for _, key := range l.state.listSubstitutes(l.custody, authority) {
+	addOwnersAndSubstitutes := func(custody ledger.Address, authority *ledger.Authority) {
+		if !authority.HasOwners() {
+			return
+		}
+		for _, key := range l.state.listSubstitutes(custody, authority) {
 			addAccount(current, key.Address())
 		}
 		for _, seat := range authority.Keys {
 			addAccount(others, seat.Owner)
 			addAccount(owners, seat.Owner)
+		}
+	}
+	addOwnersAndSubstitutes(l.custody, authority)
+	for _, claimant := range l.claimants {
+		// A fork can have dropped the claimant's handover.
+		if claimed := l.state.accounts[l.state.indexes[claimant]].authority; claimed != nil {
+			for _, seat := range claimed.Keys {
+				addAccount(current, seat.Key.Address())
+			}
+			addOwnersAndSubstitutes(claimant, claimed)
 		}
 	}
 	return []map[int]bool{current, others}, owners

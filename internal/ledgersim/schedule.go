@@ -11,6 +11,8 @@ import (
 // the passes of a selection do not follow pointers into the mempool.
 type schedule struct {
 	timestampMs uint64
+	// firstSender is the account whose items are in priority.
+	firstSender ledger.Address
 	// items starts with a selected sentinel, which stands for no dependency.
 	items   []scheduleItem
 	senders []scheduleSender
@@ -58,6 +60,7 @@ func (l *Ledger) buildSchedule(timestampMs uint64) *schedule {
 	l.scheduleGeneration++
 	built := &schedule{
 		timestampMs: timestampMs,
+		firstSender: l.selectFirstSender(),
 		items:       append(make([]scheduleItem, 0, 1+l.CountPending()), scheduleItem{isSelected: true}),
 		senders:     make([]scheduleSender, 0, len(l.getMempool().senders)),
 		ordinary:    make([]uint32, 0, l.CountPending()),
@@ -102,7 +105,7 @@ func (s *schedule) appendIfExecutable(current *state, pending *entry, cursor *sc
 	// A handover precedes the other transactions, so it must be its sender's first.
 	isHandover := pending.nextAuthority != nil && cursor.lastInLane == [ledger.LaneCount]uint32{} && current.isHandover(pending)
 	switch {
-	case pending.sender.isPriority:
+	case pending.sender.isPriority && pending.Sender == s.firstSender:
 		s.priority = append(s.priority, index)
 	case isHandover:
 		s.handovers = append(s.handovers, index)

@@ -63,7 +63,11 @@ func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 		remaining: newShare(l.getBlockBytesMax()-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
 	}
 	s.selectInOrder(s.handovers, unlimitedShare, capacity{})
-	s.selectInOrder(s.priority, unlimitedShare, capacity{})
+	var withheld capacity
+	if len(l.claimants) > 0 { // The first sender may be hostile, and must not exclude orders or heartbeats.
+		withheld = capacity{bytes: s.remaining.bytes / 2, weightBytes: s.remaining.weightBytes / 2}
+	}
+	s.selectInOrder(s.priority, unlimitedShare, withheld)
 	isUncongested := s.remaining.canHold(s.ordinarySize)
 	l.limitAddedKeys(&s, isUncongested)
 	if isUncongested || s.remaining.transfers == ledger.TransfersPerBlockMax {

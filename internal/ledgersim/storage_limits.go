@@ -40,7 +40,7 @@ func (l *Ledger) getBlockBytesMax() int {
 // checkStorageLimits is mempool policy, so no replay depends on it. offered has passed screenEntry.
 func (l *Ledger) checkStorageLimits(offered *entry) *refusal {
 	isStateFull, sender := l.CountAccounts() >= l.options.AccountsMax, &l.state.accounts[offered.senderIndex]
-	if (!l.isRestricted && !isStateFull) || l.isCustody(offered.senderIndex) || l.state.isHandover(offered) {
+	if (!l.isRestricted && !isStateFull) || l.hasPriority(offered.senderIndex) || l.state.isHandover(offered) {
 		return nil
 	}
 	hasOnlyExits, enlargesState := true, countAdditionalKeys(offered.nextAuthority) > countAdditionalKeys(sender.authority)
@@ -67,7 +67,7 @@ func (l *Ledger) inspectOperation(operation ledger.Operation) (isExit, createsAc
 			return false, true
 		}
 		// An account with owners may be the custody of an exchange without priority.
-		if l.options.InspectMemo != nil && (l.isCustody(index) || l.state.accounts[index].authority.HasOwners()) {
+		if l.options.InspectMemo != nil && (l.hasPriority(index) || l.state.accounts[index].authority.HasOwners()) {
 			isExit, payee = l.options.InspectMemo(transfer.Memo)
 		}
 	} else if operation.Kind() == ledger.KindData && l.options.InspectData != nil {

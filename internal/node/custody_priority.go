@@ -24,5 +24,5 @@ func (p *process) watchCustodyPriority(ctx context.Context, getDetails func(cont
 }
 
 func (p *process) recordCustodyPriority(details *ledgerapi.Details) {
-	p.metrics.custodyPriority.Set(convertBool(slices.Contains(details.ListPrioritized(), p.genesis.Custody.Address)))
+	p.metrics.custodyPriority.Set(convertBool(len(details.Claimants) == 0 && slices.Contains(details.ListPrioritized(), p.genesis.Custody.Address)))
 }

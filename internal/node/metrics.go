@@ -58,7 +58,7 @@ func newMetrics() *metrics {
 		peerConnections:   newCounter("kaldera_peer_connections_total", "Peer connections opened."),
 		malformedMessages: newCounter("kaldera_peer_messages_malformed_total", "Peer messages that could not be decoded."),
 		custodyPriority: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "kaldera_custody_priority", Help: "1 if the ledger includes custody's transactions first.",
+			Name: "kaldera_custody_priority", Help: "1 if the ledger includes custody's transactions first in every block.",
 		}),
 	}
 }

@@ -23,6 +23,6 @@
 
 **What remains:**
 
-- Since the fix of [OPS-302](OPS-302-spare-key-takes-the-role.md), thieves who keep sending retain the role until `--witness` names the successor. No rule on the chain alone can prevent both.
+- Since the fix of [OPS-302](OPS-302-spare-key-takes-the-role.md), thieves who keep sending retain the role until `--witness` names the successor. No rule on the chain alone can prevent both, but the successor [has a share](ROLE-700-successor-has-no-share.md).
 - A successor on an address that is no priority account needs `--witness`.
 - A closed or robbed exchange keeps the role until it has a successor.

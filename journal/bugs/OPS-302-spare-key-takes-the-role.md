@@ -10,7 +10,7 @@
 See [the design](../ledger-custody-succession.md).
 
 **Cost:** A relaunch after a theft needs `--witness`, or a day in which the thieves send nothing. So does a launch that replaces one that never started.
-The scripts of OPS-300, CORE-304 and CORE-305 need that step now. An exchange that is down for the whole day after a handover loses the role, until `--witness` names it.
+[ROLE-700](ROLE-700-successor-has-no-share.md) has since given both sides a share. An exchange that is down for the whole day after a handover loses the role, until `--witness` names it.
 
 **Rejected:** Refusing the export without `--witness`. It would break the relaunch that 0.5.0 documents, also where the thieves are gone.
 

@@ -22,6 +22,8 @@ type Details struct {
 	PriorityAccounts []ledger.Address `json:"priority_accounts"`
 	// Custody is the account that has priority at the head. A ledger of release 0.5.0 or older omits it.
 	Custody ledger.Address `json:"custody,omitzero"`
+	// Claimants are the priority accounts that were handed to operators but have not taken the role from Custody. They share its priority.
+	Claimants []ledger.Address `json:"claimants,omitempty"`
 	// GenesisAuthorities holds authority version 0 of each account for which genesis names one.
 	GenesisAuthorities map[ledger.Address]*ledger.Authority `json:"genesis_authorities"`
 	HasFaucet          bool                                 `json:"has_faucet"`
@@ -29,7 +31,7 @@ type Details struct {
 	HasAttachment      bool                                 `json:"has_attachment"`
 }
 
-// ListPrioritized returns the accounts whose transactions go first at the head.
+// ListPrioritized returns the accounts whose transactions go first at the head. It omits Claimants, which go first only in some blocks.
 func (d *Details) ListPrioritized() []ledger.Address {
 	if d.Custody.IsZero() {
 		return d.PriorityAccounts

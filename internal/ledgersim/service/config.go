@@ -61,7 +61,7 @@ type Config struct {
 	Membership replication.Membership
 	// WatermarkDirectory must be cleared by a reboot; default replication.GetDefaultWatermarkDirectory.
 	WatermarkDirectory string
-	// Witness names the custody account, which need not be a priority account of the genesis. See loadCustodyAt for the default.
+	// Witness names the custody account, which need not be a priority account of the genesis. See loadSuccessionAt for the default.
 	Witness ledger.Address
 	// successionDelayMs, unless 0, replaces defaultSuccessionDelayMs in tests.
 	successionDelayMs uint64

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -14,6 +15,9 @@ import (
 // defaultSuccessionDelayMs is how long custody must send nothing after a successor's handover to lose its role. An exchange that
 // runs sends a checkpoint every 30 s by default.
 const defaultSuccessionDelayMs = 24 * 60 * 60 * 1000
+
+// claimantHeadAgeMax is the oldest head that a claimant's signers can confirm in place of those of a custody that was sending.
+const claimantHeadAgeMax = time.Hour
 
 // custodyCandidate is a priority account with an explicit authority.
 type custodyCandidate struct {
@@ -27,12 +31,19 @@ func (r *replica) loadCustody() (*ledger.Account, error) {
 	return r.loadCustodyAt(r.feed.GetTip().GetHead().Height)
 }
 
-// loadCustodyAt returns the one account that has priority after the block at height, and whose seats confirm a resume, approve a
-// handover, bound the time and own the shards. It is nil while no candidate has an explicit authority.
+// loadCustodyAt returns the custody of loadSuccessionAt.
+func (r *replica) loadCustodyAt(height uint64) (*ledger.Account, error) {
+	custody, _, err := r.loadSuccessionAt(height)
+	return custody, err
+}
+
+// loadSuccessionAt returns the one account that has the custody role after the block at height: its seats confirm a resume, approve a
+// handover, bound the time and own the shards. It is nil while no candidate has an explicit authority. claimants were handed to
+// operators, but have never had the role. Each is a successor after a theft, or belongs to the holder of a spare key.
 //
 // Unless Config.Witness names the account, the priority accounts are considered in the order of their first explicit authorities,
 // which no transaction can change. Each takes the role only if replacesCustody allows it, so a former custody cannot return.
-func (r *replica) loadCustodyAt(height uint64) (*ledger.Account, error) {
+func (r *replica) loadSuccessionAt(height uint64) (_ *ledger.Account, claimants []custodyCandidate, _ error) {
 	var candidates []custodyCandidate
 	addresses := r.listCustodyCandidates()
 	for _, address := range addresses {
@@ -40,40 +51,45 @@ func (r *replica) loadCustodyAt(height uint64) (*ledger.Account, error) {
 		if errors.Is(err, store.ErrNotFound) {
 			continue
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(addresses) == 1 { // Pruning keeps the history of priority accounts only, and a witness may be none.
-			return &account, nil
+			return &account, nil, nil
 		}
 		handoverHeight, err := r.directory.Chain.LoadFirstAuthorityHeight(address)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		candidates = append(candidates, custodyCandidate{account, handoverHeight})
 	}
 	if len(candidates) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	slices.SortStableFunc(candidates, func(a, b custodyCandidate) int { return cmp.Compare(a.handoverHeight, b.handoverHeight) })
 	custody := candidates[0]
 	for _, candidate := range candidates[1:] {
+		handedOver, err := r.directory.Chain.LoadAccountAt(candidate.Address, candidate.handoverHeight)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !ledgersim.HasOperators(handedOver.Authority) {
+			continue
+		}
 		if isReplaced, err := r.replacesCustody(candidate, custody.Address); err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if isReplaced {
 			custody = candidate
+		} else {
+			claimants = append(claimants, candidate)
 		}
 	}
-	return &custody.Account, nil
+	return &custody.Account, claimants, nil
 }
 
 // replacesCustody reports whether candidate has taken the role from predecessor, which got its first authority no later.
 // The holder of a spare key controls the candidate, so every condition that ends an exchange's role is on the predecessor's account.
 func (r *replica) replacesCustody(candidate custodyCandidate, predecessor ledger.Address) (bool, error) {
 	chain := r.directory.Chain
-	handedOver, err := chain.LoadAccountAt(candidate.Address, candidate.handoverHeight)
-	if err != nil || !ledgersim.HasOperators(handedOver.Authority) {
-		return false, err
-	}
 	atHandover, err := chain.LoadAccountAt(predecessor, candidate.handoverHeight)
 	if err != nil {
 		return false, err
@@ -101,24 +117,45 @@ func (r *replica) listCustodyCandidates() []ledger.Address {
 	return r.genesis.PriorityAccounts
 }
 
-// loadCustodyAddress returns the account that has priority at the stored head. Before a launch, that is the first candidate, if any.
-func (r *replica) loadCustodyAddress() (ledger.Address, error) {
-	candidates := r.listCustodyCandidates()
-	if len(candidates) > 1 {
-		if custody, err := r.loadCustody(); err != nil {
-			return ledger.Address{}, err
-		} else if custody != nil {
-			return custody.Address, nil
+// loadConfirmingAccounts returns the accounts whose signers can confirm head, which is the stored one or follows it.
+// A claimant may belong to a spare key, so it cannot confirm an old backup of a running exchange.
+func (r *replica) loadConfirmingAccounts(head *ledger.Header) (custody *ledger.Account, confirming []ledger.Account, err error) {
+	custody, claimants, err := r.loadSuccessionAt(r.feed.GetTip().GetHead().Height)
+	isRecent := time.Since(time.UnixMilli(int64(head.TimestampMs))).Abs() < claimantHeadAgeMax
+	for _, claimant := range claimants {
+		idleBlockCount := min(r.genesis.Profile.CountBlocks(uint64(claimantHeadAgeMax.Milliseconds())), custody.Height-claimant.handoverHeight)
+		earlier, err := r.directory.Chain.LoadAccountAt(custody.Address, custody.Height-idleBlockCount)
+		if err != nil {
+			return nil, nil, err
+		}
+		if isRecent || earlier.Sequences == custody.Sequences {
+			confirming = append(confirming, claimant.Account)
 		}
 	}
-	return cmp.Or(candidates...), nil
+	return custody, confirming, err
 }
 
-// updatePriority applies loadCustodyAddress to current.
+// loadPriorityAddresses returns the accounts that have priority at the stored head. Before a launch, custody is the first candidate, if any.
+func (r *replica) loadPriorityAddresses() (custody ledger.Address, claimants []ledger.Address, _ error) {
+	candidates := r.listCustodyCandidates()
+	if len(candidates) <= 1 {
+		return cmp.Or(candidates...), nil, nil
+	}
+	account, claimantAccounts, err := r.loadSuccessionAt(r.feed.GetTip().GetHead().Height)
+	if account == nil {
+		return candidates[0], nil, err
+	}
+	for _, claimant := range claimantAccounts {
+		claimants = append(claimants, claimant.Address)
+	}
+	return account.Address, claimants, nil
+}
+
+// updatePriority applies loadPriorityAddresses to current.
 func (r *replica) updatePriority(current *ledgersim.Ledger) error {
-	address, err := r.loadCustodyAddress()
+	custody, claimants, err := r.loadPriorityAddresses()
 	if err == nil {
-		current.SetCustody(address)
+		current.SetCustody(custody, claimants...)
 	}
 	return err
 }

@@ -33,7 +33,7 @@ func (q queryRoutes) getInfo(request *http.Request) (ledger.Info, error) {
 
 func (q queryRoutes) getDetails(request *http.Request) (details ledgerapi.Details, err error) {
 	details = q.describeHead(request)
-	details.Custody, err = q.loadCustodyAddress()
+	details.Custody, details.Claimants, err = q.loadPriorityAddresses()
 	return details, err
 }
 

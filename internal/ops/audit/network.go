@@ -281,7 +281,8 @@ func (n *networkAudit) checkCustodyAccount(ctx context.Context) error {
 
 func (n *networkAudit) fetchConditions(ctx context.Context) (err error) {
 	// details.Custody applies only to the head: --witness may have given the priority after the audited blocks.
-	n.Conditions.LacksCustodyPriority = !slices.Contains(n.details.PriorityAccounts, n.Genesis.Custody.Address)
+	n.Conditions.LacksCustodyPriority = !slices.Contains(n.details.PriorityAccounts, n.Genesis.Custody.Address) ||
+		(n.details.Custody == n.Genesis.Custody.Address && len(n.details.Claimants) > 0)
 	if n.Genesis.EVM != nil { // Observers see different reorgs, so a deriver lists none.
 		return nil
 	}
