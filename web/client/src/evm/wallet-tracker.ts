@@ -41,6 +41,13 @@ export interface WalletRecord extends SentCall {
   log: ExpectedLog;
 }
 
+/** A node's claim about the ledger's transaction with operations. */
+interface FoundOperation {
+  id: string;
+  claim: wire.TransactionLookup;
+  operations: LedgerOperation[];
+}
+
 export class WalletTracker {
   readonly #submissions = new Map<string, Submission>();
   /** Each ends once an EVM block has the call, or the call has ended. */
@@ -209,7 +216,7 @@ export class WalletTracker {
     const sent = readTransaction(new ByteReader(base64.decode(submission.record.encoded)))
       .operations[0] as LedgerOperation;
     const sequence = (BigInt(log.blockNumber) << LOG_INDEX_BITS) | BigInt(log.logIndex);
-    const lookUpOperation = async (url: string, operation: LedgerOperation) => {
+    const lookUpOperation = async (url: string, operation: LedgerOperation): Promise<FoundOperation> => {
       const id = hex.encode(computeTransactionId(chainId, encodeDerivedTransaction(sender, sequence, operation)));
       const claim = await this.pool.getFromNode<wire.TransactionLookup>(url, `/v1/transactions/${id}`);
       if (!claim.inclusion) throw new MissingProof("the node has not applied its block");
