@@ -1,6 +1,8 @@
 package relayfees
 
 import (
+	"maps"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -10,6 +12,8 @@ type cancelTarget struct {
 	payerLane
 	market protocol.MarketID
 	id     uint64
+	// isOvertaking marks the one further cancel that may precede a pending one in its lane, which may wait behind a gap too.
+	isOvertaking bool
 }
 
 // cancel is one operation of a request. isOpen is set if its target has an open order.
@@ -20,7 +24,8 @@ type cancel struct {
 
 // freeCancels is what unpaid cancels use: one open target each, or else one of the payer's pending orders or of its missingCountMax.
 type freeCancels struct {
-	targets map[cancelTarget]bool
+	// targets has the sequence number of each cancel.
+	targets map[cancelTarget]uint64
 	// unmatchedCounts has the cancels without a target of their own, by payer.
 	unmatchedCounts map[ledger.Address]uint64
 }
@@ -29,16 +34,21 @@ type freeCancels struct {
 type pendingCancels freeCancels
 
 func newPendingCancels() pendingCancels {
-	return pendingCancels{map[cancelTarget]bool{}, map[ledger.Address]uint64{}}
+	return pendingCancels{map[cancelTarget]uint64{}, map[ledger.Address]uint64{}}
 }
 
-// findFreeCancels returns what cancels would use, and whether that is available. At least one of them must have a target or a pending
+// findFreeCancels returns what cancels with sequence would use, and whether that is available. At least one of them must have a target or a pending
 // order of its own, so that the unpaid cancels grow with the orders that they close, and not with those that stay open.
-func (p pendingCancels) findFreeCancels(cancels []cancel, pendingOrderCounts map[ledger.Address]uint64) (used freeCancels, isCovered bool) {
+func (p pendingCancels) findFreeCancels(cancels []cancel, sequence uint64, pendingOrderCounts map[ledger.Address]uint64) (used freeCancels, isCovered bool) {
 	used = freeCancels(newPendingCancels())
 	for _, checked := range cancels {
-		if checked.isOpen && !p.targets[checked.target] && !used.targets[checked.target] {
-			used.targets[checked.target], isCovered = true, true
+		pendingSequence, isPending := p.targets[checked.target]
+		if isPending && sequence < pendingSequence {
+			checked.target.isOvertaking = true
+			_, isPending = p.targets[checked.target]
+		}
+		if _, isUsed := used.targets[checked.target]; checked.isOpen && !isPending && !isUsed {
+			used.targets[checked.target], isCovered = sequence, true
 			continue
 		}
 		payer := checked.target.payer
@@ -53,9 +63,7 @@ func (p pendingCancels) findFreeCancels(cancels []cancel, pendingOrderCounts map
 }
 
 func (p pendingCancels) addCancels(added freeCancels) {
-	for target := range added.targets {
-		p.targets[target] = true
-	}
+	maps.Copy(p.targets, added.targets)
 	for payer, count := range added.unmatchedCounts {
 		p.unmatchedCounts[payer] += count
 	}

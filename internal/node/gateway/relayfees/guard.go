@@ -153,7 +153,7 @@ func (g *Guard) Admit(state *exchange.State, transaction *ledger.Transaction) le
 	refusal := g.checkRequest(state, position, &request)
 	added := admission{height: state.Checkpoint().Height, counts: request.counts, orderCounts: request.orderCounts}
 	if refusal.Code != "" && request.isCancellation() && !request.hasNoPayer {
-		if used, isCovered := g.pendingCancels.findFreeCancels(request.cancels, g.pendingOrderCounts); isCovered {
+		if used, isCovered := g.pendingCancels.findFreeCancels(request.cancels, position.sequence, g.pendingOrderCounts); isCovered {
 			added.freeCancels, refusal = used, ledger.SubmitResult{}
 		}
 	}

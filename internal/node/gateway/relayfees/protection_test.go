@@ -98,3 +98,13 @@ func TestCancelIsAdmittedAfterTheFundsForPendingOperationsAreGone(t *testing.T) 
 	f.applyBlock(f.NewOperations(owner, largeAsk.(protocol.Delegated).Operation))
 	require.Equal(t, "", f.submitTogether(delegate(protocol.CancelOrder{ID: 1})))
 }
+
+// STALL-702: a bot has left a cancel behind a gap, and its next run continues the lane.
+func TestCancelBehindAGapKeepsNoEarlierCancelOut(t *testing.T) {
+	f, operation := newFixtureWithOrders(1), delegate(protocol.CancelOrder{ID: 1})
+	require.Equal(t, "", f.submitAt(10, operation))
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitAt(11, operation))
+	require.Equal(t, "", f.submitAt(5, operation))
+	require.Equal(t, "", f.submitAt(5, operation))
+	require.Equal(t, ledger.SubmitInsufficientFunds, f.submitAt(4, operation))
+}

@@ -38,7 +38,7 @@ func (g *Guard) describeRequest(state *exchange.State, transaction *ledger.Trans
 		}
 		hasPendingOrders := g.pendingOrderCounts[relayed.Payer] > 0
 		addCancel := func(market protocol.MarketID, id uint64, isOpen bool) {
-			target := cancelTarget{payerLane{newSlot(transaction).laneKey, relayed.Payer}, market, id}
+			target := cancelTarget{payerLane: payerLane{newSlot(transaction).laneKey, relayed.Payer}, market: market, id: id}
 			result.cancels = append(result.cancels, cancel{target, isOpen})
 			if isOpen || hasPendingOrders {
 				result.cancelCount += relayed.FeeCount
