@@ -159,6 +159,8 @@ type Rules struct {
 	ListingKeepsOpenSizes bool
 	// SuspendsOnlyRepeatedlyLateSigners: a suspension by posts takes only signers whose post an earlier block of the shortfall also lacked.
 	SuspendsOnlyRepeatedlyLateSigners bool
+	// ExcusesSharedLag: on an EVM chain, the lag that every active signer has is the chain's finality delay, and makes none of them lagging.
+	ExcusesSharedLag bool
 }
 
 func newRulesV1() Rules {
@@ -262,6 +264,7 @@ func newRulesV6() Rules {
 	rules.ReplacesScheduledListings = true
 	rules.ListingKeepsOpenSizes = true
 	rules.SuspendsOnlyRepeatedlyLateSigners = true
+	rules.ExcusesSharedLag = true
 	return rules
 }
 

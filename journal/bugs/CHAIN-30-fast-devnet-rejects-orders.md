@@ -18,3 +18,6 @@ The chain id is part of each signature, so no node of another chain can cause th
 **Cost:** Such a devnet does not reject late orders. As in 699c950e, an expiry or a dead-man switch ends early there.
 
 **Test:** `TestOrderIsPlacedOnADevnetWhoseTimeIsAheadOfTheClock` on geth, and one test of the condition in each client.
+
+**What remains:** Counting from the head only on such a devnet was weighed too, and not built. With blocks of 250 ms, a switch of 60 s would end after 15 s on the clock, so a client would also have to scale every period.
+The only complete fix refuses intervals below a second, on which the tests of this module run. The test on geth holds the expected failure.

@@ -14,3 +14,7 @@
 
 **Options for the rest,** rejected unbuilt. The contract could compare its balance after a `false`, but `verify` must accept the code of every deployed one, and none of those could change.
 The deriver could take the token's `Transfer` log for the payment, but both verifiers and the contract's `claimable` would still say refused.
+
+**An attempt,** not kept: a contract that read its balance before each transfer, and again after a failure. A transfer to an existing holder rose from 14,040 to 14,940 gas, and one to a new holder from 31,140 to 34,746, beyond the bound of the gas test.
+It also depends on the token's `balanceOf`: the token of the expected failure returns 0 from every call, and its payment stayed refused. It could reach only new exchanges, whose launch already probes the token.
+No fix is possible for a deployed contract: it has no upgrade, and its `claimable` stays set whatever a deriver reports.

@@ -34,5 +34,6 @@ func TestOrderIsPlacedOnADevnetWhoseTimeIsAheadOfTheClock(t *testing.T) {
 		outcome, _ := trader.Execute(t.Context(), expiry.NewSwitch(), bid)
 		require.Equal(t, api.OperationRejected, outcome.Operations[0].Status)
 		require.Equal(t, nil, outcome.Operations[1].Reason)
+		require.ExpectedFailure(t, "CHAIN-30", outcome.Operations[1].Status == api.OperationApplied)
 	}})
 }

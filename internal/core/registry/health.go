@@ -14,6 +14,8 @@ const (
 	// returnHeartbeatCount is the number of healthy intervals after which a suspended signer may
 	// return. A slow node that has just loaded a snapshot lags again sooner than that.
 	returnHeartbeatCount = 3
+	// sharedLagBlocksMax is the lag at a finality of seven heights. With a slower one, heartbeats expire before a block has them.
+	sharedLagBlocksMax = 5
 )
 
 // Health is what the ledger shows of a node.
@@ -60,7 +62,7 @@ func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, hear
 	// A fork can move a heartbeat to an earlier block, so the distance may be below the usual delay.
 	lagBlocks := max(r.height-heartbeat.FinalHeight, heartbeatDelayBlocks) - heartbeatDelayBlocks
 	health := Healthy
-	if lagBlocks > r.parameters[protocol.LagBlocksMax] {
+	if !r.isLagHealthy(lagBlocks) {
 		health = Lagging
 	} else if heartbeat.StateHash != *r.locateRecentHash(heartbeat.FinalHeight) {
 		health = Diverged
@@ -71,6 +73,22 @@ func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, hear
 	}
 	r.recordHeartbeat(operator.GetKeyRecord(key), health, lagBlocks)
 	return protocol.ReasonNone
+}
+
+// isLagHealthy reports whether a heartbeat may lag by lagBlocks. The shared lag is the least of the active seats that are not silent,
+// so no coalition can raise it against one of them.
+func (r *Registry) isLagHealthy(lagBlocks uint64) bool {
+	lagBlocksMax := r.parameters[protocol.LagBlocksMax]
+	if lagBlocks <= lagBlocksMax || !r.Rules().ExcusesSharedLag || !r.chainID.IsEVM() {
+		return lagBlocks <= lagBlocksMax
+	}
+	sharedLagBlocks := uint64(sharedLagBlocksMax)
+	for _, operator := range r.operators {
+		if record := operator.GetSeatRecord(r.active); r.active.GetKeyWeight(operator.Owner) > 0 && r.GetKeyHealth(record) != Silent {
+			sharedLagBlocks = min(sharedLagBlocks, record.LagBlocks)
+		}
+	}
+	return lagBlocks <= lagBlocksMax+sharedLagBlocks && heartbeatDelayBlocks+lagBlocks <= countRecentHashes(r.profile)
 }
 
 func (r *Registry) recordHeartbeat(record *HeartbeatRecord, health Health, lagBlocks uint64) {

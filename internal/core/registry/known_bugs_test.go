@@ -5,11 +5,12 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 // A heartbeat names the node's final height, which trails an EVM chain by its finality delay. So every signer lags equally.
 func TestExpectedFailureSignersAreHealthyOnAChainWithSlowFinality(t *testing.T) {
-	n := newNetwork(t, 5)
+	n := newEVMNetwork(t, parameterValues{protocol.RulesVersion: 5})
 	setLag(n.nodes, 5)
 	n.advanceBlocks(2 * feeIntervalBlocks)
 	n.fees[0] = 1_000
