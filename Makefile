@@ -76,6 +76,8 @@ test-s3:
 # Runs the unmodified ccxt package against "kaldera connect".
 test-ccxt: $(CCXT_DEPENDENCIES)
 	go test -count 1 -tags ccxt -run CCXT ./internal/connect
+	go test -count 1 -tags ccxt ./internal/connect -directory-fault lost
+	go test -count 1 -tags ccxt ./internal/connect -directory-fault restored
 
 $(CCXT_DEPENDENCIES): $(CCXT_DIRECTORY)/package-lock.json
 	npm --prefix $(CCXT_DIRECTORY) ci --no-audit --no-fund --ignore-scripts

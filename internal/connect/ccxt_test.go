@@ -51,7 +51,7 @@ func newProcessFixture(t *testing.T, nodeCount int) *processFixture {
 func (f *processFixture) startProcess() {
 	arguments := []string{
 		"connect", "--json", "--key=bot.key", "--account=" + f.owner.Address().String(), "--listen=" + f.address,
-		"--api-key=bot", "--api-secret-file=secret.txt", "--cancel-after=1h", "--timeout=100s",
+		"--api-key=bot", "--api-secret-file=secret.txt", "--cancel-after=1h", "--timeout=100s", "--dir=" + f.options.Directory,
 	}
 	for _, node := range f.Nodes() {
 		arguments = append(arguments, "--node="+node.URL)
@@ -215,5 +215,5 @@ func TestCCXTMakerReconcilesAmidForksANodesDeathAndARestart(t *testing.T) {
 	orders := require.Value(client.CollectPages(math.MaxInt, func(request client.PageRequest) (*api.Page[api.Order], error) {
 		return r.observer.ListOrders(t.Context(), f.owner.Address(), client.OrderFilter{IsClosed: true}, request)
 	})).Items
-	require.Equal(t, len(slices.DeleteFunc(orders, func(order api.Order) bool { return order.Status == api.OrderRejected })), report.OrderCount)
+	require.Equal(t, len(slices.DeleteFunc(orders, func(order api.Order) bool { return order.Status == api.OrderRejected })), f.earlierOrderCount+report.OrderCount)
 }

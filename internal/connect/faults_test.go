@@ -158,7 +158,7 @@ func TestStartConsumesTheSequenceNumbersOfHiddenOrders(t *testing.T) {
 		f.stepUntilReady()
 		return getNextSequence() - firstSequence
 	}
-	require.Equal(t, 1, getNextSequence()) // No order is the key's first transaction.
+	require.Equal(t, f.startSequence, getNextSequence()) // No order is the key's first transaction.
 	f.placeLimitOrder("first", "SELL", "10", "4")
 	require.Equal(t, 1, countNoOpsOfRestart(f.options.Directory))
 
@@ -182,7 +182,7 @@ func TestOrderWaitsUntilItsSequenceNumberIsNearAFinalOne(t *testing.T) {
 
 	// The connector has seen none of those become final, so a transaction without an order comes first.
 	f.placeLimitOrder("first", "SELL", "10", "4")
-	require.Equal(t, 1+windowSize+2, require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).Sequences[protocol.LaneData])
+	require.Equal(t, f.startSequence+windowSize+2, require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).Sequences[protocol.LaneData])
 }
 
 func TestCancelsCoverAnOrderThatIsStillPending(t *testing.T) {

@@ -38,6 +38,9 @@ type fixture struct {
 	options      Options
 	connector    *Connector
 	server       *httptest.Server
+	// startSequence is the key's next sequence number after the test's first start, and earlierOrderCount counts the orders before it.
+	startSequence     uint64
+	earlierOrderCount int
 }
 
 // newAccountFixture starts no connector.
@@ -50,7 +53,7 @@ func newAccountFixture(t testing.TB, nodeCount int) *fixture {
 
 // newFixtureOnNetwork starts no connector.
 func newFixtureOnNetwork(t testing.TB, network *devnettest.Network) *fixture {
-	f := &fixture{Network: network, t: t}
+	f := &fixture{Network: network, t: t, startSequence: 1}
 	f.owner, f.taker = f.NewTrader(0, client.TraderOptions{}), f.NewTrader(1, client.TraderOptions{Confirmation: client.ConfirmIncluded})
 	f.options = Options{
 		Credentials: testCredentials, Directory: t.TempDir(), Key: keyfile.Generate(), Account: f.owner.Address(),
@@ -62,6 +65,7 @@ func newFixtureOnNetwork(t testing.TB, network *devnettest.Network) *fixture {
 	f.execute(func() (*api.TransactionLookup, error) {
 		return f.owner.GrantTradeKey(t.Context(), f.options.Key.Address(), 100_000)
 	})
+	f.applyDirectoryFault()
 	return f
 }
 

@@ -226,7 +226,7 @@ func TestInvalidRequestsAreRefusedAndSendNothing(t *testing.T) {
 			asBrowser(request)
 		}))
 	}
-	require.Equal(t, 1, require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).PendingSequences[protocol.LaneData]) // The no-op of the start
+	require.Equal(t, f.startSequence, require.Value(f.Ledger.GetAccount(t.Context(), f.options.Key.Address())).PendingSequences[protocol.LaneData]) // The no-op of the start
 }
 
 // The secret, the payload and the signature are the example of Binance's rest-api.md.
