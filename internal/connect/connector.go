@@ -55,7 +55,7 @@ type Connector struct {
 
 // Open connects to the exchange. ctx bounds only the connection; call Close to stop.
 func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Connector, err error) {
-	c := &Connector{options: options, nodes: nodes, feeds: map[string]*marketFeed{}}
+	c := &Connector{options: options, feeds: map[string]*marketFeed{}}
 	c.account, err = account.Open(ctx, nodes, account.Options{
 		Directory: options.Directory, Key: options.Key, Account: options.Account, CancelAfter: options.CancelAfter,
 		ObserveChanges: c.publishChanges, ObserveBalances: c.publishBalances, Logger: options.Logger,
@@ -64,6 +64,7 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Connec
 	if err != nil {
 		return nil, err
 	}
+	c.nodes = c.account.GetNodes()
 	c.lifetime, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	return c, nil
 }

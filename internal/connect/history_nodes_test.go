@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -104,4 +105,15 @@ func TestListsSayThatTheyLackWhatEveryNodeHasPruned(t *testing.T) {
 		f.stopConnector()
 		f.startConnector()
 	}
+}
+
+func TestConnectorWithoutANetworkIDReadsNothingOfAnotherNetwork(t *testing.T) {
+	f := newAccountFixture(t, 2)
+	other := devnettest.StartWithGenesis(t, workload.NewGenesis(devnettest.TraderCount, 2_000_000, 1, 5_000_000))
+	f.connector = require.Value(Open(t.Context(), require.Value(client.New(f.Nodes()[0].URL, other.Nodes()[0].URL)), f.options))
+	f.server = httptest.NewServer(f.connector)
+	t.Cleanup(f.stopConnector)
+	f.Nodes()[0].Kill()
+	_, err := f.connector.nodes.GetBalances(t.Context(), f.owner.Address())
+	require.Equal(t, true, errors.Is(err, client.ErrUnavailable))
 }

@@ -10,7 +10,7 @@
 A call fails with `ErrOtherExchange` if every node serves another network. After a handover the id can differ from the one in a status, so the verified genesis hash decides.
 The TypeScript client already checked each node.
 
-**Cost:** One status request before the first read from a further node, and after a failed connection. A client without a network id checks nothing, as in TypeScript; the connector has one unless its nodes are remote and none was given.
+**Cost:** One status request before the first read from a further node, and after a failed connection. A client without a network id checks nothing, as in TypeScript. The connector reads with the id of the network that it has connected to.
 A directory that already has a foreign position must be deleted.
 
-**Test:** `TestNodeOfAnotherNetworkAnswersNoReadOrSubscription`.
+**Test:** `TestNodeOfAnotherNetworkAnswersNoReadOrSubscription` and `TestConnectorWithoutANetworkIDReadsNothingOfAnotherNetwork`.

@@ -108,7 +108,7 @@ type Account struct {
 // Open loads the account's store and starts to follow the exchange. ctx bounds only the connection; call Close to stop.
 func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Account, err error) {
 	a := &Account{
-		options: options, logger: options.Logger, nodes: nodes, activity: wait.NewSignal(), sequenceReserved: wait.NewSignal(),
+		options: options, logger: options.Logger, activity: wait.NewSignal(), sequenceReserved: wait.NewSignal(),
 		orderQueue: make(chan *request, PendingCountMax), cancelQueue: make(chan *request, PendingCountMax),
 	}
 	traderOptions := client.TraderOptions{Account: options.Account}
@@ -117,7 +117,9 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 	if a.trader, err = nodes.NewTrader(ctx, options.Key, traderOptions); err != nil {
 		return nil, err
 	}
-	markets, err := nodes.ListMarkets(ctx)
+	// The store belongs to the Trader's network, even if the user has given no id.
+	a.nodes = nodes.WithNetworkID(a.trader.Network().NetworkID)
+	markets, err := a.nodes.ListMarkets(ctx)
 	if err == nil {
 		err = a.checkOptions(ctx)
 	}
@@ -181,6 +183,9 @@ func (a *Account) Close() error {
 	}
 	return errors.Join(err, a.database.Close())
 }
+
+// GetNodes returns a client that reads only from the nodes of the Account's network.
+func (a *Account) GetNodes() *client.Client { return a.nodes }
 
 // Address returns the address of the account.
 func (a *Account) Address() ledger.Address { return a.trader.Address() }

@@ -85,8 +85,11 @@ func (a *Account) recordUnusedSequence() {
 }
 
 // readNextSequence returns the key's ledger account, and the first sequence number that no transaction known to the node has.
-func (a *Account) readNextSequence(ctx context.Context) (account ledger.Account, next uint64, err error) {
-	account, err = a.trader.Ledger().GetAccount(ctx, a.options.Key.Address())
+func (a *Account) readNextSequence(ctx context.Context) (account *ledger.Account, next uint64, err error) {
+	account, err = readPageWithRetries(ctx, func() (*ledger.Account, error) {
+		account, err := a.nodes.NewLedgerProxy(a.trader.Network()).GetAccount(ctx, a.options.Key.Address())
+		return &account, err
+	})
 	return account, max(account.Sequences[protocol.LaneData], account.PendingSequences[protocol.LaneData]), err
 }
 
@@ -105,7 +108,7 @@ func (a *Account) consumeSequences(ctx context.Context, bound uint64) (end, heig
 		return 0, 0, err
 	}
 	defer sender.Close()
-	sender.SetAccount(ledgerAccount)
+	sender.SetAccount(*ledgerAccount)
 	count := min(max(bound, next+1)-next, a.window.size)
 	submissions, err := sender.Send(ctx, slices.Repeat([]client.Request{client.NewDataRequest(key, protocol.NoOp{})}, int(count))...)
 	if err != nil {
