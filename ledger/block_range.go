@@ -7,9 +7,14 @@ import (
 
 var errLastBlockReached = errors.New("last block reached")
 
+// BlockFollower is the part of a Client that streams blocks.
+type BlockFollower interface {
+	FollowBlocks(ctx context.Context, fromHeight uint64, handle func(BlockUpdate) error) error
+}
+
 // FollowBlockRange is client.FollowBlocks up to the first block at lastHeight, after which it returns nil.
 func FollowBlockRange(
-	ctx context.Context, client Client, firstHeight, lastHeight uint64, handle func(header *Header, encoded []byte) error,
+	ctx context.Context, client BlockFollower, firstHeight, lastHeight uint64, handle func(header *Header, encoded []byte) error,
 ) error {
 	if firstHeight > lastHeight {
 		return nil

@@ -68,7 +68,7 @@ func CheckGenesis(ctx context.Context, endpoint ledgerapi.Client, genesis *proto
 		return details, err
 	}
 	custody, err := endpoint.GetAccountAt(ctx, genesis.Custody.Address, genesis.Start.Height)
-	if errors.Is(err, ledgerapi.ErrPruned) { // A ledger keeps only the records of priority accounts. `kaldera genesis verify` reads the blocks instead.
+	if errors.Is(err, ledgerapi.ErrPruned) { // A ledger keeps only the records of priority accounts. CheckPrunedCustody reads the blocks instead.
 		return details, nil
 	}
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // An account without an authority is not found.
@@ -122,13 +122,8 @@ func CompareIdentity(genesis *protocol.Genesis, info *ledger.Info) error {
 
 // CompareCustody returns an error unless custody is the account that genesis describes.
 func CompareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
-	expected := &registry.NewGenesisSet(genesis).Authority
-	if custody.Authority == nil || !custody.Authority.Equal(expected) {
-		return fmt.Errorf("%w: the authority of custody account %s at height %d is not the %d operators' keys with threshold %d",
-			errGenesisMismatch, genesis.Custody.Address, genesis.Start.Height, len(expected.Keys), expected.Threshold)
-	}
 	err := cmp.Or(
-		compareValues("custody.authority_version", genesis.Custody.AuthorityVersion, custody.AuthorityVersion),
+		compareAuthority(genesis, custody.Authority, custody.AuthorityVersion),
 		compareValues("custody.sequence", genesis.Custody.Sequence, custody.Sequences[protocol.LaneTransfer]),
 	)
 	for index, supply := range genesis.ComputeSupplies() {
@@ -138,6 +133,15 @@ func CompareCustody(genesis *protocol.Genesis, custody *ledger.Account) error {
 		}
 	}
 	return err
+}
+
+func compareAuthority(genesis *protocol.Genesis, authority *ledger.Authority, version uint64) error {
+	expected := &registry.NewGenesisSet(genesis).Authority
+	if authority == nil || !authority.Equal(expected) {
+		return fmt.Errorf("%w: the authority of custody account %s at height %d is not the %d operators' keys with threshold %d",
+			errGenesisMismatch, genesis.Custody.Address, genesis.Start.Height, len(expected.Keys), expected.Threshold)
+	}
+	return compareValues("custody.authority_version", genesis.Custody.AuthorityVersion, version)
 }
 
 func compareValues[T comparable](field string, inGenesis, onLedger T) error {

@@ -182,5 +182,5 @@ func (n *node) startParts(peerListener net.Listener) error {
 	}
 	n.startTask(n.steps.follower.MonitorEndpoints)
 	n.startTask(func(ctx context.Context) { n.watchCustodyPriority(ctx, n.ledger.GetDetails) })
-	return nil
+	return n.verifyPrunedCustody()
 }

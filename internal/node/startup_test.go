@@ -40,6 +40,17 @@ func TestNodeRefusesAGenesisThatContradictsTheLedger(t *testing.T) {
 	}
 }
 
+func TestNodeRefusesAFalseAuthorityWhoseRecordIsPruned(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(t, 1)
+	network.genesis.Operators[0].SigningKey[0]++
+	network.saveGenesis()
+	network.nodes[0].config.Ledger.URLs = []string{network.startProxy(map[string]http.HandlerFunc{
+		"/v1/accounts/{address}/at/0": func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) },
+	})}
+	require.ErrorContains(t, network.nodes[0].runUntilFailure(), "the authority of custody")
+}
+
 func removeUSD(genesis *protocol.Genesis) {
 	genesis.Assets[replaytest.USD].IsCoin = false
 	genesis.Markets = genesis.Markets[:1]

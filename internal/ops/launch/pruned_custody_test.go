@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/node"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -72,6 +73,30 @@ func TestVerifyChecksCustodyAfterTheStartBlockIsPruned(t *testing.T) {
 		falsify(&falsified)
 		_, err := Verify(t.Context(), f.options.Ledger, &falsified, nil)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestNodeChecksCustodysAuthorityAfterTheStartBlockIsPruned(t *testing.T) {
+	f := newLaunchFixture(t)
+	genesis := require.Value(f.assemble()).Genesis
+	for range 5 {
+		require.Value(f.Step())
+	}
+	laterStart := require.Value(f.Client.GetInfo(t.Context())).Head
+	f.pruneLedger()
+	for _, start := range []ledger.BlockRef{genesis.Start, laterStart} {
+		for expected, falsify := range map[string]func(*protocol.Genesis){
+			"the authority of custody":  func(g *protocol.Genesis) { g.Operators[0].SigningKey = replaytest.SigningKey(3).PublicKey() },
+			"operators' keys":           func(g *protocol.Genesis) { g.Custody.Address = bob },
+			"custody.authority_version": func(g *protocol.Genesis) { g.Custody.AuthorityVersion++ },
+			"the endpoint's block":      func(g *protocol.Genesis) { g.Start.Hash[0]++ },
+		} {
+			checked := *genesis
+			checked.Start, checked.Operators = start, slices.Clone(genesis.Operators)
+			require.NoError(t, node.CheckPrunedCustody(t.Context(), f.options.Ledger, &checked))
+			falsify(&checked)
+			require.ErrorContains(t, node.CheckPrunedCustody(t.Context(), f.options.Ledger, &checked), expected)
+		}
 	}
 }
 
