@@ -37,6 +37,7 @@ Five runs of six seeds logged the same steps and heights. Timestamps and the dat
 | TOOL-6: an archive ends at `latest.json` | 5 | 13, 36 |
 | TOOL-8: the mirror's block wins, unchecked | 10 | 13, 14 |
 | TOOL-11: a fork may replace a block of an earlier epoch | 50 | 4, 13, 14, 36 |
+| A damaged segment ends its archive (tried later, by a second model) | 3 | 11, 12 |
 
 Each fix was removed by a small edit of today's code, through `go test -overlay`.
 

@@ -26,7 +26,7 @@ var (
 )
 
 // defaultSeeds find the bugs that journal/seeded-procedures.md lists. A change of the draws needs new ones.
-var defaultSeeds = []uint64{4, 13, 14, 36, 273, 285, 1651}
+var defaultSeeds = []uint64{4, 11, 12, 13, 14, 36, 273, 285, 1651}
 
 const stepCount = 14
 
