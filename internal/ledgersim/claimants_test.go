@@ -82,3 +82,23 @@ func TestRestrictedLedgerAdmitsAClaimantAndItsSigners(t *testing.T) {
 		Sender: claimant.Address(), Sequence: 1, AuthorityVersion: 1, Operations: newTransfers(1, recipient, 1),
 	}, claimant))
 }
+
+func TestClosedCustodyCannotTakeTheBlocksOfAClaimantWithBatches(t *testing.T) {
+	const blockCount = 6
+	f, flooder, claimant := newClaimantFixture(t, 0, ledgersim.Options{})
+	authority := ledgertest.NewAuthority(1, flooder)
+	authority.RefusesTransfers, authority.Keys[0].Owner = true, f.keys[3].Address()
+	f.expectAccepted(signOperations(flooder, 0, 0, []ledger.Operation{{Authority: authority}}), signOperations(claimant, 0, 0, newData("checkpoint")))
+	f.ProduceBlock(0)
+	for index := range uint64(blockCount) {
+		f.expectAccepted(ledger.SignTransaction(ledgertest.ChainID, ledger.Transaction{
+			Sender: flooder.Address(), Sequence: index + 1, AuthorityVersion: 1, Anchor: f.Head(),
+			Operations: newTransfers(ledger.TransfersPerBlockMax, recipient, 1),
+		}, flooder))
+	}
+	for sequence := range uint64(blockCount) {
+		f.expectAccepted(signOperations(f.keys[2], 0, sequence, newTransfers(1, claimant.Address(), 1)))
+		f.ProduceBlock(0)
+	}
+	require.Equal(t, 1+blockCount/2, f.countExecuted(flooder))
+}

@@ -71,21 +71,24 @@ func (l *Ledger) hasPriority(accountIndex int) bool {
 	return address == l.custody || slices.Contains(l.claimants, address)
 }
 
-// selectFirstSender returns the account whose transactions go first in the next block. Custody and the claimants alternate, except
-// those that have neither a pending nor a recent transaction. A block stays with its account even if that has nothing pending,
+// selectFirstSender returns the account whose transactions go first in the next block. The active ones of custody and the claimants
+// alternate. A block stays with its account even if that has nothing pending,
 // because the other could take every slot from its deposits.
 func (l *Ledger) selectFirstSender() ledger.Address {
-	height := l.Head().Height
-	active := slices.DeleteFunc(append([]ledger.Address{l.custody}, l.claimants...), func(address ledger.Address) bool {
-		sendingHeight, hasSent := l.listedSendingHeights[address]
-		index, exists := l.state.indexes[address]
-		hasPending := exists && l.getMempool().senders[index] != nil
-		return !hasPending && (!hasSent || height > sendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax))
-	})
+	active := slices.DeleteFunc(append([]ledger.Address{l.custody}, l.claimants...), func(address ledger.Address) bool { return !l.isActive(address) })
 	if len(active) == 0 {
 		return l.custody
 	}
-	return active[height%uint64(len(active))]
+	return active[l.Head().Height%uint64(len(active))]
+}
+
+// isActive reports whether the listed account with address has a pending or a recent transaction.
+func (l *Ledger) isActive(address ledger.Address) bool {
+	if index, exists := l.state.indexes[address]; exists && l.getMempool().senders[index] != nil {
+		return true
+	}
+	sendingHeight, hasSent := l.listedSendingHeights[address]
+	return hasSent && l.Head().Height <= sendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax)
 }
 
 // getCustodyAuthority returns nil if there is no custody account, or if it has no explicit authority.
@@ -96,8 +99,11 @@ func (l *Ledger) getCustodyAuthority() *ledger.Authority {
 	return nil
 }
 
-// isCustodyInactive reports whether the custody account belongs to no exchange that takes deposits. One without priority may then run.
+// isCustodyInactive reports whether neither custody nor a claimant belongs to an exchange that takes deposits. One without priority may then run.
 func (l *Ledger) isCustodyInactive() bool {
+	if slices.ContainsFunc(l.claimants, l.isActive) {
+		return false
+	}
 	authority := l.getCustodyAuthority()
 	return authority == nil || authority.RefusesTransfers ||
 		l.Head().Height > l.custodySendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax)

@@ -11,4 +11,6 @@ Thieves who sent kept every transfer slot, so a withdrawal was unpaid after 120 
 
 **Cost:** A leaked spare key gets the same share. A resume that only a claimant confirms takes 60 s.
 
+**A mistake in the first version:** Thieves who marked their account as closed could also take the claimant's blocks, through the rule for an exchange without priority. That rule now rests while a claimant is sending.
+
 **Tests:** The two files `claimants_test.go`. The scripts of CORE-304 and CORE-305 pass unchanged, as do both cases of OPS-302.

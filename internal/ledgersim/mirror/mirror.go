@@ -123,7 +123,7 @@ func (m *Mirror) loadContents(ctx context.Context) (err error) {
 	if isNew {
 		m.activateResponsiveUpstream(ctx)
 		m.genesis, err = m.upstream.GetDetails(ctx)
-		m.genesis.Custody = ledger.Address{} // It can change, so the manifest does not store it.
+		m.genesis.Custody, m.genesis.Claimants = ledger.Address{}, nil // They can change, so the manifest does not store them.
 	} else {
 		m.genesis, err = m.directory.LoadGenesis(true)
 	}
