@@ -110,6 +110,10 @@ func (c *walletCall) selectDerivedTransaction(ctx context.Context, sent *ledger.
 	skipped, deposit := *sent, *sent.Operations[0].Transfer
 	deposit.Memo, skipped.Operations = ledger.UnreadableEVMMemo, []ledger.Operation{{Transfer: &deposit}}
 	for nodes := c.Client().WithMinHeight(height); ; {
+		// A node with an incomplete history finds one id, but cannot exclude the other.
+		if claimed, err := nodes.LookupTransaction(ctx, sent.ComputeID(c.network.ChainID)); err == nil && claimed.Inclusion != nil {
+			return sent
+		}
 		claimed, err := nodes.LookupTransaction(ctx, skipped.ComputeID(c.network.ChainID))
 		if err == nil && len(claimed.Operations) == 1 && claimed.Operations[0].Status == api.OperationRejected {
 			return &skipped

@@ -8,7 +8,7 @@
 
 **Fix:** Both clients also look up that id. Its receipt proves the refund.
 
-**Cost:** One more lookup for a deposit with a memo. The rejection says `unreadable_memo`, although the memo was valid.
+**Cost:** One more lookup for a deposit with a memo, or two if it was skipped. The rejection says `unreadable_memo`, although the memo was valid.
 
 **What remains:** A skipped `sendOperation` leaves no trace. A receipt proves only what a block holds, and a node's word on an absence could make a user repeat a paid withdrawal.
 The client cannot repeat the deriver's count either, because that depends on every lane's sequence number. It needs a new kind of proof, or a change of the frozen derivation.
