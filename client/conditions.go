@@ -13,6 +13,9 @@ import (
 // devnetChainNumber is the EVM chain id of `kaldera devnet --evm`.
 const devnetChainNumber = 1337
 
+// reportedIntervalMsMax bounds how far a node's word can lengthen a placement deadline.
+const reportedIntervalMsMax = 15_000
+
 // switchRequest is an operation with which a Trader has set or removed the dead-man switch.
 type switchRequest struct {
 	protocol.ScheduleCancelAll
@@ -65,7 +68,7 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 	conditions, acceptsConditions := s.getExchangeConditions(operations), s.acceptsConditions()
 	head, _ := s.heads.GetNewest()
 	if head.IntervalMs == 0 && s.verifier != nil { // No client can verify a header on an EVM chain.
-		head.IntervalMs = s.verifier.Network().Profile.IntervalMs()
+		head.IntervalMs = cmp.Or(min(s.network.BlockIntervalMs, reportedIntervalMsMax), s.verifier.Network().Profile.IntervalMs())
 	}
 	nowMs, isDataLane := s.heads.GetTimeMs(time.Now()), call.request.Lane == protocol.LaneData
 	followsClock := acceptsConditions && !outrunsClock(s.chainID, s.network.BlockIntervalMs)
