@@ -13,7 +13,7 @@ GO_TEST := cpu_count=$$(nproc); go test -timeout 30m -p $$((cpu_count < 4 ? 4 : 
 SEQUENTIAL_PACKAGES := ./internal/controller/... ./internal/core/payout ./internal/core/registry ./internal/ledgersim \
 	./internal/ledgersim/replication/consensus
 
-.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-s3 test-ccxt test-known-bugs
+.PHONY: build page devnet wire-types lint-web lint-scripts test test-go test-race test-web test-browser test-nginx test-s3 test-ccxt test-known-bugs test-client-cases
 .PHONY: build-evm devnet-evm contracts check-contracts test-evm test-evm-web
 
 build: page
@@ -65,6 +65,10 @@ test-browser: build
 $(WEB_DEPENDENCIES): web/package-lock.json
 	$(NPM) ci --no-audit --no-fund
 
+# Runs one table of calls with both clients on both transports. test-evm-web runs it on geth.
+test-client-cases: $(WEB_DEPENDENCIES)
+	go test -count 1 -tags clientcases ./internal/dev/clientcases
+
 # Needs nginx on PATH.
 test-nginx: page
 	go test -count 1 -tags nginx ./internal/dev/nginxtest
@@ -112,3 +116,4 @@ test-evm:
 # Runs viem, the TypeScript client and the page on geth. Needs Chromium.
 test-evm-web: build-evm
 	$(NPM) run test:evm
+	go -C evm test -count 1 -vet off -tags clientcases -run ClientCases ./internal/evmnet

@@ -70,10 +70,14 @@ type network struct {
 }
 
 func startNetwork(t *testing.T, directory string) *network {
+	return startNetworkWithInterval(t, directory, blockInterval)
+}
+
+func startNetworkWithInterval(t *testing.T, directory string, interval time.Duration) *network {
 	started, err := evmnet.Start(t.Context(), evmnet.Options{
 		Executables: evmnet.Executables{DeriverExecutable: filepath.Join(binaryDirectory, "kaldera-evm"), GethExecutable: filepath.Join(binaryDirectory, "geth")},
 		RunOptions: devnet.RunOptions{
-			Directory: directory, Executable: filepath.Join(binaryDirectory, "kaldera"), NodeCount: nodeCount, BlockInterval: blockInterval,
+			Directory: directory, Executable: filepath.Join(binaryDirectory, "kaldera"), NodeCount: nodeCount, BlockInterval: interval,
 			OnCrash: func(err error) { t.Error(err) },
 		},
 	})

@@ -5,14 +5,12 @@ import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { connectWallet, type EvmProvider, TradingClient, type TradingClientOptions } from "@kaldera/client";
-import { type Address, createWalletClient, erc20Abi, type Hex, http, parseAbi } from "viem";
-import { publicActions, toHex } from "viem";
-import { privateKeyToAccount } from "viem/accounts";
-import { localhost } from "viem/chains";
+import { connectWallet, TradingClient, type TradingClientOptions } from "@kaldera/client";
+import { type Address, erc20Abi, parseAbi, toHex } from "viem";
 import { afterAll, beforeAll, vi } from "vitest";
 import { computeDigest } from "../../client/src/ledger/codec.js";
 import { deriveTraderSeed, EXECUTABLE, findFreePort, WAIT_OPTIONS } from "../devnet.js";
+import { createViemClient, TestWallet } from "./wallet.js";
 
 export const CUSTODY_ABI = parseAbi(["function sendOperation(bytes operation)"]);
 const BLOCKLIST_ABI = parseAbi(["function setBlocked(address account, bool value)"]);
@@ -21,41 +19,6 @@ interface Manifest {
   network_id: string;
   nodes: { api_url: string }[];
   evm: { rpc_url: string; custody: Address; coins: Record<"COIN" | "USD", Address> };
-}
-
-interface RpcRequest {
-  method: string;
-  params?: unknown[];
-}
-
-function createViemClient(key: Hex, url: string) {
-  const options = { account: privateKeyToAccount(key), chain: localhost, transport: http(url), pollingInterval: 200 };
-  return createWalletClient(options).extend(publicActions);
-}
-
-/** The EIP-1193 provider of a browser wallet, whose user confirms everything unless a test intercepts it. */
-export class TestWallet implements EvmProvider {
-  /** The methods that would have prompted the user. */
-  readonly prompts: string[] = [];
-  /** May answer a request in place of the wallet, or throw. */
-  intercept: (request: RpcRequest) => unknown = () => undefined;
-
-  constructor(readonly viem: ReturnType<typeof createViemClient>) {}
-
-  get address(): Address {
-    return this.viem.account.address;
-  }
-
-  async request(request: RpcRequest): Promise<unknown> {
-    const { method, params = [] } = request;
-    if (["eth_requestAccounts", "eth_sendTransaction"].includes(method)) this.prompts.push(method);
-    const answer = await this.intercept(request);
-    if (answer !== undefined) return answer;
-    if (method.endsWith("ccounts")) return [this.address.toLowerCase()];
-    if (method !== "eth_sendTransaction") return this.viem.request(request as never);
-    const { to, data, gas } = params[0] as { to: Address; data: Hex; gas: Hex };
-    return this.viem.sendTransaction({ to, data, gas: BigInt(gas) });
-  }
 }
 
 export class EvmDevnet {

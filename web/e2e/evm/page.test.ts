@@ -2,7 +2,8 @@ import AxeBuilder from "@axe-core/playwright";
 import { generateKey } from "@kaldera/client";
 import { expect, test } from "vitest";
 import { openPage, PASSPHRASE, PHONE_OPTIONS, type TradingPage } from "../browser.js";
-import { EvmDevnet, type TestWallet } from "./devnet.js";
+import { EvmDevnet } from "./devnet.js";
+import type { TestWallet } from "./wallet.js";
 
 const devnet = new EvmDevnet();
 
