@@ -31,13 +31,16 @@ They also missed a restore that takes a damaged segment for the archive's end, w
 - The three states of a log's tail became two, and the restore refuses both incomplete ones, so the test is stricter. TOOL-50's expected failure went with the scan that it tested.
 - LEDGER-303's new test fails without its fix.
 
-## Left open, by reasoning only
+## Left open
+
+No fix was built for these.
 
 - **NODE-82:** A marker outside `data/` could turn an emptying after a halt into `epoch_min`. But a node that is emptied before the ledger starts has not seen the new epoch, and that is the listed case.
 - **LEDGER-402:** A mirror of 0.5.0 has no checksum, and the restore already prefers any other source. Refusing it would lose a devnet's only copy.
-- **LEDGER-404:** A majority that is cut off together never stalls, so nothing prompts a proposal. One that was paused could make one; that was not built.
+- **LEDGER-404:** A majority that is cut off together never stalls, so nothing prompts a proposal. One that was paused could make one. That was not built, because a run showed no harm:
+  a paused replica returned beside its resumed copy and produced blocks, but the nodes, which listed it first, paid 12 withdrawals in 2 s each.
 - **[REPLICA-33](bugs/REPLICA-33-handover-without-approvals.md):** The same party can name its own witness.
 
 ## Not tried
 
-REPLICA-12, OPS-400, OPS-701 and HANDOVER-2 were only read and run through their tests. A claimant was not run on real processes with three replicas, in `fast`, or under full blocks.
+REPLICA-12 and OPS-701 were only read and run through their scripts, and OPS-400 and HANDOVER-2 through their tests. A claimant was not run on real processes with three replicas, in `fast`, or under full blocks.
