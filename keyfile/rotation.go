@@ -119,7 +119,7 @@ func InstallSuccessor(path string) (replacedPath string, err error) {
 	if err != nil {
 		return "", err
 	}
-	replacedPath = fmt.Sprintf("%s.replaced-%.16s", path, replaced.PublicKey())
+	replacedPath = path + FormatReplacedSuffix(replaced)
 	if err := fileio.SaveFile(replacedPath, 0o600, func(file *os.File) error {
 		_, err := file.Write(contents)
 		return errors.Join(err, fileio.CopyOwner(file, path))
@@ -132,4 +132,9 @@ func InstallSuccessor(path string) (replacedPath string, err error) {
 	}
 	defer directory.Close()
 	return replacedPath, errors.Join(os.Rename(path+NextSuffix, path), directory.Sync())
+}
+
+// FormatReplacedSuffix returns the end of the name under which InstallSuccessor keeps the file of replaced.
+func FormatReplacedSuffix(replaced *ledger.PrivateKey) string {
+	return fmt.Sprintf(".replaced-%.16s", replaced.PublicKey())
 }

@@ -34,7 +34,7 @@ func newKeyPhraseCommand() *cobra.Command {
 				return err
 			}
 			phrase, err := keyfile.EncodePhrase(key)
-			if err = cmp.Or(err, checkNoPendingRotation(flag.path)); err != nil {
+			if err = cmp.Or(err, checkNoPendingRotation(flag.path, key)); err != nil {
 				return err
 			}
 			result := map[string]any{"address": key.Address(), "phrase": phrase}
@@ -50,10 +50,13 @@ func newKeyPhraseCommand() *cobra.Command {
 }
 
 // checkNoPendingRotation keeps a key that may have been replaced from being offered as a backup.
-func checkNoPendingRotation(path string) error {
+func checkNoPendingRotation(path string, key *ledger.PrivateKey) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return nil //nolint:nilerr // The key has come from a pipe, which no rotation accepts.
+	}
+	if currentPath, isReplaced := strings.CutSuffix(path, keyfile.FormatReplacedSuffix(key)); isReplaced {
+		return addHint(fmt.Errorf("a rotation has replaced the key in %s", path), "back up "+currentPath+" instead")
 	}
 	if _, err := os.Lstat(path + keyfile.NextSuffix); err == nil {
 		return addHint(fmt.Errorf("%s holds an unfinished rotation, which may have replaced this key", path+keyfile.NextSuffix),
