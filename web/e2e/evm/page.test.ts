@@ -1,5 +1,6 @@
 import AxeBuilder from "@axe-core/playwright";
 import { generateKey } from "@kaldera/client";
+import type { Address, Hex } from "viem";
 import { expect, test } from "vitest";
 import { openPage, PASSPHRASE, PHONE_OPTIONS, type TradingPage } from "../browser.js";
 import { EvmDevnet } from "./devnet.js";
@@ -138,4 +139,30 @@ test("a declined deposit sends nothing, a refused payment is claimed, and the pa
 
   await app.page.evaluate(`dispatchEvent(new CustomEvent("accountsChanged", { detail: ["${issuer.address}"] }))`);
   await app.findButton(new RegExp(issuer.address.slice(-6))).waitFor();
+});
+
+test("a withdrawal is final and paid once behind a wallet that changes it, speeds it up and caches blocks", async () => {
+  const wallet = devnet.takeWallet();
+  const [app, initialUsd] = [await openPageWithWallet(wallet, false), await devnet.readUsd(wallet, wallet.address)];
+  await submitDeposit(app, "10");
+  await app.waitForText("The deposit of 10.000000 USD was credited");
+
+  let stuckCall: { to: Address; data: Hex; gas: bigint; nonce: number } | undefined;
+  let cachedBlock: Promise<unknown> | undefined;
+  wallet.intercept = async (request) => {
+    // Like MetaMask, it keeps the finalized block until it is asked for the latest number.
+    if (request.method === "eth_blockNumber") cachedBlock = undefined;
+    if (request.params?.[0] === "finalized") return (cachedBlock ??= wallet.viem.request(request as never));
+    if (request.method !== "eth_sendTransaction") return undefined;
+    const { to, data, gas } = request.params?.[0] as { to: Address; data: Hex; gas: Hex };
+    stuckCall = { to, data, gas: BigInt(gas), nonce: await wallet.viem.getTransactionCount(wallet) };
+    // A fee below the base fee keeps it in the mempool.
+    return wallet.viem.sendTransaction({ ...stuckCall, maxFeePerGas: 1n, maxPriorityFeePerGas: 1n });
+  };
+  const title = await submitWithdrawal(app, "4");
+  await waitForLabel(app, title, "Sent");
+  await wallet.viem.sendTransaction({ ...stuckCall, data: `${stuckCall?.data as Hex}8021` });
+  await waitForLabel(app, title, "Final");
+  expect(cachedBlock).toBeDefined();
+  expect(await devnet.readUsd(wallet, wallet.address)).toBe(initialUsd - 6_000_000n);
 });
