@@ -10,14 +10,15 @@ The machine was shared and heavily loaded, so the durations are no benchmarks.
 | [CHECK-700](bugs/CHECK-700-cancel-refused-at-the-limit.md): TypeScript refused a cancel-all after a burst of orders | Older | Fixed |
 | [CHECK-701](bugs/CHECK-701-missing-outcome-delays-later-calls.md): one missing outcome delayed later calls, and lost theirs | Older | Fixed |
 | [CHECK-702](bugs/CHECK-702-memo-deposit-never-ends.md): an EVM deposit with a memo never ended at a node with an incomplete history | The fix of WALLET-3 | Fixed |
+| [CHECK-703](bugs/CHECK-703-cancel-behind-an-exhausted-allowance.md): a cancel waits over a minute behind orders that exhaust the fee allowance | Older | Open |
 
-The same model wrote these three fixes, and no other has tested them.
+The same model wrote the three fixes, and no other has tested them.
 
 ## What held
 
 | Fix | Test | Result |
 |---|---|---|
-| EVM-600 | Bursts of 270 to 6,000 orders and then a cancel-all, in Go and TypeScript, on the stream and over HTTP. Also with reorgs, a killed node, a killed deriver, one node, three keys of one account, and an allowance that runs out. | Apart from CHECK-700, each cancel-all returned within 23 s, and left no earlier order open. Each result matched the history. Another account's calls took at most 13 s instead of 6 s. |
+| EVM-600 | Bursts of 270 to 6,000 orders and then a cancel-all, in Go and TypeScript, on the stream and over HTTP. Also with reorgs, a killed node, a killed deriver, one node, and three keys of one account. | Apart from CHECK-700, each cancel-all returned within 19 s, and left no earlier order open. Each result matched the history. Another account's calls took at most 13 s instead of 6 s. |
 | CALL-700 | A rejected switch, a new grant, and orders before and after the rejection was final, in all four combinations | The early order got `switch_not_set`, and the late one rested. |
 | CALL-701 | About 1,400 random concurrent TypeScript calls over a slow link | The open orders and the switch always matched the call order. 15 overtaken calls failed unsent. |
 | CLIENT-401 | Nine cases of slow, refused and unanswered prompts of a wallet | Orders followed the wallet's call, or went after 30 s. Cancels and switches took one height. An order that outwaited its switch was rejected. |
@@ -42,4 +43,5 @@ Each replaced test is as strict as its predecessor, or stricter.
 - A fork that executes a rejected switch, except as the mixed load may have caused one.
 - On real processes: a false height on an EVM chain, a repeated handover in TypeScript, an old replacement of a wallet's call, CALL-702, CALL-703, and a drained shared reserve.
 - The page of 0.5.0, and old and new gateways side by side.
+- Not traced: with the nodes from before these fixes and a starved machine, 98 orders once stayed open after a Go cancel-all. The load's goroutines may have started the cancel first.
 - By reading only: after a block that was dated far ahead, ledger time stands still, but an idle client's deadline adds the time since its last header.
