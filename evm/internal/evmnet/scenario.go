@@ -22,6 +22,8 @@ import (
 const (
 	// ScenarioBlockGasLimit is about that of Polygon. A block then holds the wallets' transactions of any block of the built-in scenarios.
 	ScenarioBlockGasLimit = 120_000_000
+	// ScenarioBaseFee is that of the genesis, in wei.
+	ScenarioBaseFee = params.GWei / 5
 	// RoleCompetitor has one key, which sends a scenario's competing traffic.
 	RoleCompetitor Role = "competitor"
 )
@@ -45,8 +47,7 @@ func (n *Network) startScenarioLedger(ctx context.Context, trace workload.Genesi
 	if err != nil {
 		return err
 	}
-	// A scenario's traffic raises the base fee to 200 gwei. A full batch then costs 3 ether, three times geth's default limit.
-	if err := n.startGeth(ctx, chainGenesis, "--rpc.txfeecap", "0"); err != nil {
+	if err := n.startGeth(ctx, chainGenesis); err != nil {
 		return err
 	}
 	n.Deployment.Start, n.Deployment.StartTimeMs = ledger.BlockRef{Hash: ledger.Hash(n.Chain.Head().Hash())}, n.Chain.Head().Time*ledger.SecondMs
@@ -72,7 +73,7 @@ func (n *Network) buildChainGenesis(trace workload.Genesis) (*core.Genesis, erro
 		wallets = append(wallets, common.Address(trader))
 	}
 	genesis := geth.NewGenesis(wallets)
-	genesis.GasLimit, genesis.Timestamp, genesis.BaseFee = ScenarioBlockGasLimit, uint64(time.Now().Unix()), big.NewInt(params.GWei)
+	genesis.GasLimit, genesis.Timestamp, genesis.BaseFee = ScenarioBlockGasLimit, uint64(time.Now().Unix()), big.NewInt(ScenarioBaseFee)
 	allocator, err := newPreallocator(genesis)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,8 @@ import (
 const (
 	traderTip = 3 * params.GWei / 2
 	ownerTip  = 3 * params.GWei / 4
+	// walletFeeCap exceeds every base fee, and keeps a call of 2.5 million gas within geth's default fee limit.
+	walletFeeCap = 10 * competitorFeeCap
 	// The gas that a call needs besides that of its input: to log an operation, and to move a token or to store a substitute.
 	operationGas, storageGas = 4_000, 100_000
 	inputByteGas             = params.TxTokenPerNonZeroByte * params.TxCostFloorPerToken
@@ -94,7 +96,7 @@ func (w *wallets) addCall(key *ledger.PrivateKey, recipient common.Address, exec
 	}
 	transaction, err := types.SignNewTx(sender.key, w.signer, &types.DynamicFeeTx{
 		ChainID: w.signer.ChainID(), Nonce: sender.nextNonce, To: &recipient, Data: input, Gas: params.TxGas + inputByteGas*uint64(len(input)) + executionGas,
-		GasTipCap: big.NewInt(sender.tip), GasFeeCap: new(big.Int).SetUint64(wallet.DevelopmentFees.Cap),
+		GasTipCap: big.NewInt(sender.tip), GasFeeCap: big.NewInt(walletFeeCap),
 	})
 	if err == nil {
 		sender.nextNonce++
