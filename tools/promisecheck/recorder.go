@@ -136,11 +136,13 @@ func (r *recorder) connect(ctx context.Context) (err error) {
 		return errors.New("the ledger is stepped manually, expected timed blocks")
 	}
 	r.blockInterval = time.Duration(info.BlockIntervalMs) * time.Millisecond
-	r.startCursor = api.FormatStreamCursor(info.Head)
 	r.ledgerHeight.Store(info.Head.Height)
 	if r.genesis, err = r.clients[0].GetGenesis(ctx); err != nil {
 		return err
 	}
+	// A fork may replace the head before the observers subscribe, and only a cursor with a final height survives that.
+	finalHeight := max(info.Head.Height, r.genesis.Start.Height+ledger.FinalityDepth) - ledger.FinalityDepth
+	r.startCursor = api.StreamCursor{BlockRef: info.Head, FinalHeight: finalHeight}.String()
 	if r.genesis.ChainID.IsEVM() != (r.evm != nil) {
 		return fmt.Errorf("the chain is %q and --evm-rpc is %q, expected an endpoint exactly on an EVM chain", r.genesis.ChainID, r.evmURL)
 	}
