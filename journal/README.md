@@ -188,6 +188,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-regional-shards.md](review-regional-shards.md): an independent test of regional shards and the replicas' socket options
 - [review-admission.md](review-admission.md): an independent test of the pacing by the ledger, slow gateways and first calls
 - [review-late-fixes.md](review-late-fixes.md): an independent test of the backfill's memory check, the stream limit and slow links
+- [review-stall-reports.md](review-stall-reports.md): an independent test of the stall reports, the unpaid reserves and the launch on an EVM chain
 - [review-pacing-fixes.md](review-pacing-fixes.md): an independent test of the fixes that the review of the pacing made, and a comparison of first calls
 - [review-calls.md](review-calls.md): an independent test of the fixes to the clients' calls, the trader stream and the relay fees
 - [client-cases.md](client-cases.md): one table of calls for both clients, both transports and both ledgers
