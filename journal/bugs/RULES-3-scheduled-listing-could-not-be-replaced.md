@@ -11,4 +11,4 @@
 - **Cost:** the page and `/v1/markets` show a new token's markets as `scheduled` for two minutes instead of the whole notice, and no vote on such a market's sizes or delisting is possible before that. Such a listing's encoding grows by up to 11 bytes.
 - **What remains:** a later listing that enters first takes the token with it, because the catalog is a prefix of the passed entries.
 - **Tests:** `TestVoteCorrectsATokenUntilItsCatalogEntryIsDue`, `TestVoteReplacesAScheduledListingExceptItsCatalogEntry` and `TestListingVoteReplacesAScheduledOneWithTheSameToken`. The simulation corrects tokens and compares the catalogs of all branches,
-  and the audit checks replacements and the activated entry. The reference model has a fixed catalog, so it lacks this rule.
+  and the audit checks replacements and the activated entry. `TestCatalogAgreesWithTheReference` compares random votes, forks and restarts with a model of the catalog.
