@@ -80,7 +80,7 @@ Rules version 6 counts a new bid as at most a tenth of the limit ([RULES-8](bugs
 | Leave it out of the limit until the end, and admit it then | Chosen. P1 concerns only block boundaries. |
 
 The admission still searches for the bids that it would close, so a hopeless bid is rejected at once. The end follows the block's expiries, and a bid that a deadline or a switch
-would close before the next block's transactions displaces nothing. A bid that is cancelled first in the next block does displace, as one [across a block boundary](#bids-across-a-block-boundary) always could.
+would close before the next block's transactions displaces nothing. The block's other bids [do not count](bugs/BIDS-701-reduced-bid-displaces.md) then. A bid that is cancelled first in the next block does displace, as one [across a block boundary](#bids-across-a-block-boundary) always could.
 
 ## Eviction
 

@@ -16,8 +16,6 @@ type standingBids uint8
 const (
 	earlierBidsAndCappedNewBid standingBids = iota
 	earlierBidsAndWholeNewBid
-	// allBids is for the end of the block, when the bid for which room is made already rests.
-	allBids
 )
 
 // displacement collects the resting bids that have to close so that one new bid fits under the limit. A bid
@@ -25,7 +23,9 @@ const (
 type displacement struct {
 	*executor
 	standingBids standingBids
-	slots        []book.Slot
+	// restingAmount is what the new bid holds if it already rests, as a provisionalBid does at the end of its block.
+	restingAmount uint64
+	slots         []book.Slot
 	// reductions has the bids that stay open with a smaller quantity.
 	reductions []bidReduction
 	// held is what bids would hold with the new bid and without those in slots.
@@ -119,7 +119,7 @@ func (d *displacement) addDisplaceableBids(bid *book.Order, amount uint64) {
 	// could fill the limit and clear every near bid at no risk.
 	// Within its share, a market's bids of this block count as one bid, so the first does not exclude the others.
 	takesSurplus := isNear && staysWithinShare && !d.fitsWithStandingBids(bid.Market, placedAmount+amount)
-	if !d.fitsWithStandingBids(bid.Market, amount) {
+	if !d.fitsWithStandingBids(bid.Market, d.restingAmount+amount) {
 		d.addBidsBelow(bid.Market, bandEdge, 0)
 	}
 	if takesSurplus {
@@ -155,9 +155,6 @@ func (d *displacement) addBuyStops() {
 // fitsWithStandingBids reports whether the bids of earlier blocks leave room for amount. Nobody may get to take the new
 // bids either, so they count as at most a tenth of the limit, and the other nine tenths must be at risk.
 func (d *displacement) fitsWithStandingBids(market protocol.MarketID, amount uint64) bool {
-	if d.standingBids == allBids {
-		return false
-	}
 	getStanding := func(coin protocol.AssetID) uint64 { return d.remainingPriorHeld[coin] - d.releasedPriorHeld[coin] }
 	if d.rules.CountsOnlyRemainingBids && d.standingBids == earlierBidsAndCappedNewBid {
 		amount = min(amount, d.computeCountedAmountMax(market))

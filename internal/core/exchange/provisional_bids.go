@@ -15,6 +15,8 @@ const provisionalBidsMax = newBidDivisor
 type provisionalBid struct {
 	account      book.AccountID
 	id, sequence uint64
+	// priorHeld is executor.remainingPriorHeld when the bid was placed.
+	priorHeld coinAmounts
 }
 
 // findProvisionalBid returns book.NoSlot if bid no longer rests.
@@ -47,8 +49,8 @@ func (x *executor) tryAdmitProvisionally(bid *book.Order, amount uint64) bool {
 	if !x.rules.CountsOnlyRemainingBids || amount <= x.computeCountedAmountMax(bid.Market) || x.failedVisits.shared == 0 {
 		return false
 	}
-	x.provisionalBids = slices.DeleteFunc(x.provisionalBids, func(bid provisionalBid) bool { return x.findProvisionalBid(bid) == book.NoSlot })
-	if len(x.provisionalBids) == provisionalBidsMax {
+	isClosed := func(bid provisionalBid) bool { return x.findProvisionalBid(bid) == book.NoSlot }
+	if len(x.provisionalBids) == provisionalBidsMax && !slices.ContainsFunc(x.provisionalBids, isClosed) {
 		return false
 	}
 	plan := displacement{executor: x, standingBids: earlierBidsAndWholeNewBid}
@@ -57,19 +59,25 @@ func (x *executor) tryAdmitProvisionally(bid *book.Order, amount uint64) bool {
 	if !plan.isSufficient() {
 		return false
 	}
-	x.provisionalBids = append(x.provisionalBids, provisionalBid{bid.Account, bid.ID, bid.Sequence})
+	// Only a success may delete closed bids, because a failure can make runAtomically reopen one.
+	x.provisionalBids = append(slices.DeleteFunc(x.provisionalBids, isClosed), provisionalBid{bid.Account, bid.ID, bid.Sequence, x.remainingPriorHeld})
 	return true
 }
 
 // admitProvisionalBids makes room for each provisional bid that still rests, oldest first. A bid is closed instead if it no
 // longer fits, or if the next block could close it before any transaction can take it.
+//
+// It displaces near bids only if its remainder and its priorHeld exceed the limit. The block's other bids do not count, because
+// the next block could close them first.
 func (x *executor) admitProvisionalBids() {
 	for len(x.provisionalBids) > 0 {
 		slot := x.findProvisionalBid(x.provisionalBids[0])
+		x.remainingPriorHeld = x.provisionalBids[0].priorHeld
 		if x.provisionalBids = x.provisionalBids[1:]; slot == book.NoSlot {
 			continue
 		}
-		bid, plan := x.book.Get(slot), displacement{executor: x, standingBids: allBids}
+		bid, plan := x.book.Get(slot), displacement{executor: x, standingBids: earlierBidsAndWholeNewBid}
+		_, plan.restingAmount = x.computeOrderHold(bid)
 		plan.addDisplaceableBids(bid, 0)
 		if isDisplacing := len(plan.slots)+len(plan.reductions) > 0; plan.isSufficient() && (!isDisplacing || x.outlastsNextBlockStart(bid)) {
 			plan.closeBids()

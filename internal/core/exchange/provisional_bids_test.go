@@ -36,6 +36,12 @@ func TestLargeBetterBidDisplacesNearBidsAtTheEndOfItsBlock(t *testing.T) {
 		"its switch is due next":   {newBlock(bidder, protocol.ScheduleCancelAll{Height: 4}), result{false, 1, 0}},
 		"its switch is due later":  {newBlock(bidder, protocol.ScheduleCancelAll{Height: 5}), result{true, 1, 0}},
 		"another is within a band": {newBlock(other, protocol.PlaceOrder{Price: 4_100, Quantity: 2_000 * unit}), result{true, 1, 1}},
+		"its replacement is rejected": {newBlock(bidder, protocol.ReplaceOrder{ID: 1, Order: protocol.PlaceOrder{ID: 1, Price: 4_200, Quantity: 2_000 * unit}}), // BIDS-700
+			result{true, 1, 1}},
+		"it is reduced after another took the room": {func(n *testNetwork) *event.Block { // BIDS-701
+			return n.applyUnchecked(n.NewOperations(other, protocol.PlaceOrder{Price: 4_100, Quantity: 1_951 * unit}, protocol.ScheduleCancelAll{Height: 4}),
+				n.NewOperations(bidder, largeBid, protocol.ReplaceOrder{ID: 1, Keeps: protocol.KeepReductionTerms, Order: protocol.PlaceOrder{ID: 1, Quantity: unit}}))
+		}, result{false, 1, 0}},
 		"it expires in this block": {func(n *testNetwork) *event.Block {
 			bid := largeBid
 			bid.ExpiryHeight = 3
@@ -91,7 +97,15 @@ func TestProvisionalBidsAgreeWithTheReference(t *testing.T) {
 				if blockIndex == 0 {
 					addOperation(index%4, protocol.PlaceOrder{ID: uint64(index), Price: 4_000, Quantity: 100})
 				} else if index < 8 {
-					addOperation(trader, drawFrom[protocol.Operation](t, "operation", bid, bid, bid, protocol.CancelOrder{ID: id}, newAsk(id, 4_500, 120)))
+					replacement := protocol.ReplaceOrder{ID: id, Order: bid}
+					replacement.Order.Price = drawFrom[uint64](t, "replacing price", 4_200, 5_200)
+					reduction := protocol.ReplaceOrder{ID: id, Keeps: protocol.KeepReductionTerms, Order: protocol.PlaceOrder{ID: id, Quantity: 20}}
+					ladder := protocol.ReplaceLadder{FirstID: 100 * uint64(18*blockIndex+index), Bids: []protocol.Quote{{Price: bid.Price, Quantity: bid.Quantity}, {Price: 2_900, Quantity: 10}}}
+					stop := protocol.PlaceOrder{ID: id, Type: protocol.StopOrder, Price: bid.Price, Quantity: bid.Quantity, Stop: protocol.Stop{TriggerPrice: 4_400}}
+					addOperation(trader, drawFrom[protocol.Operation](t, "operation", bid, bid, bid, protocol.CancelOrder{ID: id}, newAsk(id, 4_500, 120), ladder, stop))
+					if operation := drawFrom[protocol.Operation](t, "amendment", nil, nil, replacement, reduction); operation != nil {
+						addOperation(trader, operation)
+					}
 				}
 			}
 			events := network.applyBlock(transactions...)

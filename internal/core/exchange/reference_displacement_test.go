@@ -41,7 +41,7 @@ type displacementMode int
 const (
 	countsTenthOfLimit displacementMode = iota
 	countsWholeBid
-	countsEveryBid
+	countsRestingBid
 )
 
 // computeAdmittedValue returns the value of the bids that count toward the limit during the block.
@@ -58,6 +58,7 @@ func (r *reference) admitProvisionally(bid exchange.Order) bool {
 		return false
 	}
 	r.provisionalBids = append(slices.Clip(r.provisionalBids), bid.Sequence)
+	r.provisionalStanding = append(slices.Clip(r.provisionalStanding), r.standing)
 	return true
 }
 
@@ -77,10 +78,10 @@ func (r *reference) computeTenth(coin protocol.AssetID) uint64 {
 
 func (r *reference) admitProvisionalBids() {
 	for _, sequence := range r.provisionalBids {
-		r.provisionalBids = r.provisionalBids[1:]
+		r.provisionalBids, r.standing, r.provisionalStanding = r.provisionalBids[1:], r.provisionalStanding[0], r.provisionalStanding[1:]
 		for _, bid := range r.selectOrders(func(order exchange.Order) bool { return order.Sequence == sequence }) {
 			endsSoon := bid.ExpiryTimeMs != 0 && bid.ExpiryTimeMs <= r.timestampMs+6_000
-			if r.computeAdmittedValue() > r.getCollateral() && (endsSoon || !r.displaceBids(bid, countsEveryBid)) {
+			if r.computeAdmittedValue() > r.getCollateral() && (endsSoon || !r.displaceBids(bid, countsRestingBid)) {
 				r.removeOrder(bid)
 			}
 		}
@@ -92,8 +93,9 @@ func (r *reference) displaceBids(bid exchange.Order, mode displacementMode) bool
 	before := r.clone()
 	from, amount := r.computeHold(bid)
 	amounts := make([]uint64, len(r.genesis.Markets))
-	if mode == countsEveryBid {
-		amounts[bid.Market], amount = bid.Price*bid.Remaining, 0
+	var restingAmount uint64
+	if mode == countsRestingBid {
+		amounts[bid.Market], restingAmount, amount = bid.Price*bid.Remaining, amount, 0
 	}
 	for _, order := range slices.DeleteFunc(r.listOtherBids(bid), hasStop) {
 		amounts[order.Market] += order.Price * order.Remaining
@@ -104,7 +106,7 @@ func (r *reference) displaceBids(bid exchange.Order, mode displacementMode) bool
 		return r.sumValues(held)
 	}
 	var excess uint64
-	if !hasStop(bid) && mode != countsEveryBid {
+	if !hasStop(bid) && mode != countsRestingBid {
 		excess = r.computeExcess(bid.Market, amounts[bid.Market]/unit+amount)
 	}
 	displace := func(isSelected func(exchange.Order) bool) {
@@ -146,20 +148,20 @@ func (r *reference) displaceBids(bid exchange.Order, mode displacementMode) bool
 	})
 	standing := r.standing
 	countedMax := r.computeTenth(from.Asset)
-	if mode == countsWholeBid {
+	if mode != countsTenthOfLimit {
 		countedMax = protocol.AmountMax
 	}
-	standing[from.Asset] += min(amount, countedMax)
-	if mode == countsEveryBid || r.sumValues(standing) > r.getCollateral() {
+	standing[from.Asset] += min(restingAmount+amount, countedMax)
+	if r.sumValues(standing) > r.getCollateral() {
 		displace(isOutbid)
 	}
-	standing[from.Asset] += min(placedAmount+amount, countedMax) - min(amount, countedMax)
+	standing[from.Asset] += min(placedAmount+amount, countedMax) - min(restingAmount+amount, countedMax)
 	markets := []protocol.MarketID{0, 1, 2, 3, 4, 5}
 	slices.SortStableFunc(markets, func(a, b protocol.MarketID) int {
 		return cmp.Compare(getValue(b, 0)+getShare(a), getValue(a, 0)+getShare(b))
 	})
 	for _, fullest := range markets[:1+len(markets)-r.genesis.CountPrimaryMarkets()] {
-		if mode != countsEveryBid && r.sumValues(standing) <= r.getCollateral() {
+		if r.sumValues(standing) <= r.getCollateral() {
 			break
 		}
 		share := getShare(fullest)

@@ -37,6 +37,8 @@ type reference struct {
 	cohorts [2]referenceCohort
 	// provisionalBids has the sequence numbers of the bids that count toward the limit only from the end of the block.
 	provisionalBids []uint64
+	// provisionalStanding has the value of standing when each of those was placed.
+	provisionalStanding [][protocol.AssetsMax]uint64
 	// standingBids and standingAsks have each market's worst best price between the block's operations.
 	standingBids, standingAsks [protocol.MarketsMax]uint64
 	// dueStops has the sequence numbers of the stops that have become due, and a block executes triggerCount of them.

@@ -6,7 +6,7 @@ import (
 )
 
 // sendLargeBids brings the bids to four fifths of the limit with near ones. It then bids almost a quarter of the limit a band above
-// those, and may cancel that bid in the same block.
+// those, and may cancel, reprice or reduce that bid in the same block.
 func (s *simulation) sendLargeBids(*node) {
 	catalog, state := &s.network.Exchange.Catalog, s.checker.reference.State()
 	market, exposure := protocol.MarketID(s.random.IntN(catalog.CountPrimaryMarkets())), state.GetExposure()
@@ -22,10 +22,13 @@ func (s *simulation) sendLargeBids(*node) {
 	for attacker := range attackerCount - 1 {
 		s.traffic.sendFundedBid(attacker, newBid(92, (standingValue-min(standingValue, exposure.HeldValue))/(attackerCount-1)))
 	}
-	bid, isCancelled := newBid(115, exposure.Collateral*24/100), s.drawPercent(30)
+	bid := newBid(115, exposure.Collateral*24/100)
+	change := drawElement[protocol.Operation](s, nil, nil, protocol.CancelOrder{ID: bid.ID},
+		protocol.ReplaceOrder{ID: bid.ID, Order: newBid(100, exposure.Collateral*24/100)},
+		protocol.ReplaceOrder{ID: bid.ID, Keeps: protocol.KeepReductionTerms, Order: protocol.PlaceOrder{ID: bid.ID, Market: market, Quantity: 1 + bid.Quantity/4}})
 	s.scheduleAfter(2*blockIntervalMs, func() {
-		if s.traffic.sendFundedBid(attackerCount-1, bid); isCancelled {
-			s.traffic.sendAsAttacker(attackerCount-1, protocol.CancelOrder{ID: bid.ID})
+		if s.traffic.sendFundedBid(attackerCount-1, bid); change != nil {
+			s.traffic.sendAsAttacker(attackerCount-1, change)
 		}
 	})
 }
