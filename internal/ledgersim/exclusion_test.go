@@ -13,11 +13,18 @@ import (
 
 // isIncludedAgainstFiller reports whether the next block holds the request of a trader with 1 coin. The filler has
 // the strongest shape: one older account holds its coins, and so takes the space that goes by balance. Each of
-// smallAccountCount other older accounts gets none of that, and so takes a whole small share.
+// smallAccountCount other older accounts gets none of that, and so takes a whole small share. The rotation has just passed the
+// trader, and newer accounts take its shares.
 func isIncludedAgainstFiller(request []ledger.Operation, fillerCoins uint64, smallAccountCount int) bool {
-	const richIndex = 1
+	const richIndex, newerAccountCount = 1, 600
 	balances := slices.Concat([]uint64{0, fillerCoins * coinUnits}, slices.Repeat([]uint64{1}, smallAccountCount), []uint64{coinUnits})
-	f, traderIndex := newUnsignedFixture(balances, ledgersim.Options{}), len(balances)-1
+	f, traderIndex := newUnsignedFixture(append(balances, make([]uint64, newerAccountCount)...), ledgersim.Options{}), len(balances)-1
+	f.SetRotationIndex(traderIndex + 1)
+	for index := range newerAccountCount {
+		for range 10 {
+			f.submitNext(traderIndex+1+index, newFiller(1))
+		}
+	}
 	// Transactions of the minimum size leave no gap. Nine of them and one of 80 bytes make a small share.
 	smallest, richCount := newFiller(1), ledgersim.SequenceWindow
 	smallShare := append([][]ledger.Operation{newFiller(35)}, slices.Repeat([][]ledger.Operation{smallest}, 9)...)
@@ -72,9 +79,9 @@ func TestPayoutPrecedesAFillerThatExcludesTraders(t *testing.T) {
 }
 
 // produceCongestedBlocks calls prepareBlock before each of blockCount blocks, in which the trader's share by balance is about
-// shareBytes. The filler's older accounts take the rest.
+// shareBytes. The filler's older accounts take the rest, also of the rotation in up to 4 blocks.
 func produceCongestedBlocks(shareBytes uint64, blockCount int, prepareBlock func(blockIndex int, submit func(uint8, []ledger.Operation))) ledger.Account {
-	const richIndex, smallAccountCount, blockBytes = 1, 200, 512 << 10
+	const richIndex, smallAccountCount, blockBytes = 1, 500, 512 << 10
 	balances := slices.Concat([]uint64{0, blockBytes * 3 / 4 * coinUnits / shareBytes}, make([]uint64, smallAccountCount), []uint64{coinUnits})
 	f, traderIndex := newUnsignedFixture(balances, ledgersim.Options{BlockBytesMax: blockBytes}), len(balances)-1
 	for blockIndex := range blockCount {

@@ -79,6 +79,8 @@ type Ledger struct {
 	// headerVersion is that of the next block. It never decreases, so a fork that replaces the first version 2 block keeps the switch.
 	headerVersion uint8
 	slotRound     slotRound
+	// rotationIndex is the account index at which selectInRotation continues. It only orders a selection, so it is not stored.
+	rotationIndex int
 	// scheduleGeneration numbers the schedules, so that the senders' cursors need no clearing.
 	scheduleGeneration uint64
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A congested block is divided into eighths: six go by balance, one in small shares by account age, and
-	// the rest by account age alone (journal/ledger-fair-share.md).
+	// A congested block is divided into eighths: six go by balance, one in small shares by account age, half of one in
+	// small shares in rotation, and the rest by account age alone (journal/ledger-fair-share.md).
 	blockFractionDivisor = 8
 	// smallShareBytes holds a few cancels or withdrawals.
 	smallShareBytes = 512
@@ -53,14 +53,17 @@ type selection struct {
 	operationBytesMin int
 	state             *state
 	round             *slotRound
+	// rotationIndex points to Ledger.rotationIndex.
+	rotationIndex *int
 }
 
 // selectEntries returns the transactions of a next block with timestampMs: handovers, those of custody, then the others,
 // each in arrival order.
 func (l *Ledger) selectEntries(timestampMs uint64) []*entry {
 	s := selection{
-		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound, operationBytesMin: l.options.Profile.OperationBytesMin(),
-		remaining: newShare(l.getBlockBytesMax()-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
+		schedule: l.buildSchedule(timestampMs), state: l.state, round: &l.slotRound, rotationIndex: &l.rotationIndex,
+		operationBytesMin: l.options.Profile.OperationBytesMin(),
+		remaining:         newShare(l.getBlockBytesMax()-binary.MaxVarintLen32, ledger.TransfersPerBlockMax),
 	}
 	s.selectInOrder(s.handovers, unlimitedShare, capacity{})
 	var withheld capacity
@@ -201,8 +204,29 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 		s.selectInOrder(slices.DeleteFunc(slices.Clone(byAge), hasUsedSlot), smallShare, eighth)
 	}
 	s.selectInOrder(byAge, smallShare, eighth)
+	s.selectInRotation(byAge, capacity{bytes: eighth.bytes / 2, weightBytes: eighth.weightBytes / 2})
 	s.selectInOrder(byAge, unlimitedShare, capacity{})
 	s.round.recordSelection(slotCount, wonByBalance, s.listSelectedTransfers(unselected))
+}
+
+// selectInRotation gives small shares to the senders of byAge, from the account at which the last block's space ended. So older
+// accounts can delay a small transaction, but cannot exclude it while it is in the mempool. It ends at the first such transaction
+// that lacks bytes, because a smaller one behind it would otherwise move the rotation past it.
+func (s *selection) selectInRotation(byAge []uint32, withheld capacity) {
+	getAccountIndex := func(index uint32) int { return s.senders[s.items[index].sender].accountIndex }
+	start, _ := slices.BinarySearchFunc(byAge, *s.rotationIndex, func(index uint32, target int) int { return getAccountIndex(index) - target })
+	for offset := range byAge {
+		position := (start + offset) % len(byAge)
+		item := &s.items[byAge[position]]
+		if item.isSelected || !smallShare.subtract(s.senders[item.sender].selected).canHold(item.size) {
+			continue
+		}
+		if !s.remaining.subtract(withheld).canHold(capacity{bytes: item.size.bytes, weightBytes: item.size.weightBytes}) {
+			*s.rotationIndex = getAccountIndex(byAge[position])
+			return
+		}
+		s.selectInOrder(byAge[position:position+1], smallShare, withheld)
+	}
 }
 
 // listSelectedTransfers returns the entries of the selected items at indexes that have transfers.

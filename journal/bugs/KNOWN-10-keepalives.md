@@ -31,3 +31,8 @@ looks like. G7 says to keep it, and L7 to replace it. Only the link's capacity t
 on 4,000 connections then unseated a healthy leader in 2 of 2 runs, against 0 of 2. Any trader can send that, so the limits stay.
 
 **The bound.** The profile names only a link's least capacity, so it cannot tell the two cases apart either. `TestDatagramsKeepAnUnreachableLeaderOnlyForTheLongestCongestion` holds the 25 s after which such a leader is replaced.
+
+**Failed attempt: no excuse for total silence.** A full queue still passes some packets, so a prototype stopped the keepalives once no datagram of a majority had arrived for 2.5 s, if UDP had worked before.
+`known10_inbound_traffic.py --all-packets` then had the next block after 4.3 s. Bursts of 120 MB on 4,000 connections caused no election behind a queue of 2 s (one run) or 5 s (two runs).
+But all six cases of `TestInboundBurstCausesNoElection` failed, because G7 is tested against a burst that loses every datagram for 6 s. A real link that does so was not found, and cannot be excluded.
+By reading, the change also does nothing for a flood that passes some packets. It was discarded.

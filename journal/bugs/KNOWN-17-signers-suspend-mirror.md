@@ -42,3 +42,8 @@ for at least 2 s. One healthy node refutes that, so nobody can slow it. The rate
 The last two rows suggest a second cause: a signer that is over two blocks behind shares the readers' class, and cannot catch up among 300 of them.
 The last variant ends a lasting stall, but the readers' first seconds still break G7, and it does nothing behind a proxy or beside a reader in the mirror's own network. It was discarded.
 Readers must be limited before the queue forms, which needs the link's rate as a setting.
+
+## Failed attempt: pacing at the profile's least rate
+
+A prototype paced all of a mirror's responses at 88 Mbit/s. In 2 of 2 runs of `known17_single_replica_queue.py --mirror`, each of 16 payouts took 1 block, and about 0.1 MB was queued at the end.
+So a known rate does fix the bug. As a default, it limits every mirror to 8 gateways of full blocks, and the 12 of LEDGER-66 need 120 Mbit/s (computed). It was discarded.

@@ -19,3 +19,19 @@ But a filler with only 100 times the trader's coins, and a backlog of 30,000 tra
 The other rows are arguments. Only a fee makes a filler's cost grow with the time of the exclusion, and that is a feature.
 
 **Tests.** The script is an expected failure. `TestFillerNeedsBothCoinsAndOlderAccountsToExcludeATrader` pins the multiples.
+
+## Rotation
+
+L5 needs nothing of a block's last eighth, which went to the oldest accounts. Half of it now gives small shares in the order of the accounts, from where the last block stopped.
+Unlike waiting time, that does not depend on a backlog. It takes space only when step 3 has left senders without a small share. A prototype, against a filler with 60,000 times the trader's coins:
+
+| Older busy accounts | 1,200 | 5,000 | 12,000 | 36,000 |
+|---|---|---|---|---|
+| The block that includes a cancel, which is resubmitted in each | 1 | 8 | 20 | 50 |
+
+**Cost.** Under such a filler, the oldest accounts get a sixteenth of a block for larger transactions, instead of an eighth. One more pass in a congested block, which was not timed. A new leader starts the rotation anew.
+
+**Open.** The script's deposit still stayed out of 40 blocks, because L5's bound for deposits uses all 500 slots: 375 by balance and 125 by age. Any slot for the rotation would lower one of them.
+By reading, a filler with enough older accounts to fill the mempool with small shares can still evict a cancel in time.
+
+**Changed tests.** The fillers of `isIncludedAgainstFiller` and `produceCongestedBlocks` have more accounts, so that the rotation does not include the trader and their assertions keep testing steps 2 and 3.

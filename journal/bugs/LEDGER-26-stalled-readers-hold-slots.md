@@ -25,3 +25,6 @@ With readers that drop the packets instead, it was 5 behind again (one run each)
 By reading, a proxy closes its window whenever its own link is full, so the change would also undo KNOWN-17's fix behind nginx.
 
 **Tests.** `TestClientsTakeTurnsAtTheSlots`, `TestFastReaderPrecedesStalledReadersAtManyAddresses` and `egress/paced_queue_test.go`. `ledger26_reader_bursts_delay_mirror.py --many` is an expected failure.
+
+**Failed attempt: seniority.** Among the clients with credit, a prototype served first the address that the replica had seen first. With `--many`, the mirror was then 0 blocks behind.
+When the 900 addresses read their block before the mirror started, it was 12 behind again (one run each). A restart of the replica also erases the order, so the prototype was discarded.
