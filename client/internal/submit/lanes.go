@@ -114,8 +114,11 @@ func (m *Machine) FillGaps(key Lane, accountSequence uint64) {
 }
 
 // isReplaced reports whether a no-op is taking the sequence number of e, which waits for the end of that no-op.
+// If a node lacks the history to end the no-op, it may still have the outcome of e, so both are sent.
 func (e *entry) isReplaced() bool {
-	return e.Kind != KindNoOp && slices.ContainsFunc(e.lane.listSlot(e.Sequence), func(other *entry) bool { return other.Kind == KindNoOp })
+	return e.Kind != KindNoOp && slices.ContainsFunc(e.lane.listSlot(e.Sequence), func(other *entry) bool {
+		return other.Kind == KindNoOp && other.unconfirmedReason != ReasonNoHistory
+	})
 }
 
 // blocksUrgentEntry reports whether e keeps out of blocks a cancel or a withdrawal that a node has been given.

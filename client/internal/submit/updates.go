@@ -140,7 +140,10 @@ func (m *Machine) applyFinality(e *entry, node int) {
 	}
 	m.endEntry(e, Output{Type: OutputFinal, ID: e.ID})
 	for _, other := range e.lane.listSlot(e.Sequence) {
-		if e.Kind == KindNoOp && m.waiting[other] {
+		if e.Kind == KindNoOp && other.claimingNode == noNode {
+			if other.link != nil {
+				m.releaseEntries(other.link.node, []*entry{other})
+			}
 			m.startVerification(other, node, VerdictFailed)
 		}
 	}
@@ -213,6 +216,21 @@ func (m *Machine) ApplyFailure(node int, ids []ledger.Hash, failure Failure) {
 	}
 }
 
+// lacksHistory reports whether failure says that the sequence number of e is consumed, but that its node cannot tell by which transaction.
+// Some nodes only drop such a transaction.
+func (e *entry) lacksHistory(failure Failure) bool {
+	return failure.Code == api.CodeHistoryUnavailable || (failure.Code == CodeDropped && e.Sequence < e.lane.finalSequence)
+}
+
+func (m *Machine) recordMissingHistory(e *entry) {
+	if e.unconfirmedReason == ReasonUnresolved && !m.timed[e] { // The driver lets a call outlast that reason, but not this one.
+		e.unconfirmedReason = 0
+	}
+	if m.startUnconfirmedTimer(e, ReasonNoHistory); e.Kind == KindNoOp {
+		m.sendTime = min(m.sendTime, m.now) // What it replaces may be due.
+	}
+}
+
 // failEntries takes entries that are on no link.
 func (m *Machine) failEntries(node int, entries []*entry, failure Failure) {
 	keepsNode := failure.PausesOrders
@@ -224,9 +242,10 @@ func (m *Machine) failEntries(node int, entries []*entry, failure Failure) {
 		if !e.isIncluded && e.stage != stage {
 			m.setStage(e, stage, nil)
 		}
-		if failure.Code == api.CodeHistoryUnavailable {
-			m.startUnconfirmedTimer(e, ReasonNoHistory)
-		} else if failure.Code == CodeDropped && e == e.lane.entries[0] { // Each move restarts the count of blocks, so it may never stall.
+		if e.lacksHistory(failure) {
+			m.recordMissingHistory(e)
+		}
+		if failure.Code == CodeDropped && e == e.lane.entries[0] { // Each move restarts the count of blocks, so it may never stall.
 			m.emit(Output{Type: OutputReadAccount, Lane: e.Lane})
 		}
 		keepsNode, e.hasWaitedForPause = keepsNode && !e.hasWaitedForPause, failure.PausesOrders && !e.hasWaitedForPause
@@ -235,6 +254,9 @@ func (m *Machine) failEntries(node int, entries []*entry, failure Failure) {
 		switch lacksHistory := e.unconfirmedReason == ReasonNoHistory && failure.RetryAfter == 0; {
 		case failure.Kind == FailureInvalid:
 			m.applyRefusal(e, node, &api.Refusal{Code: ledger.SubmitCode(failure.Code)}, 0)
+		case e.Kind == KindNoOp && e.lacksHistory(failure) && len(e.lane.listSlot(e.Sequence)) == 1: // No call needs its outcome.
+			m.removeEntry(e)
+			m.emit(Output{Type: OutputFailed, ID: e.ID, Code: ledger.SubmitSequenceConsumed})
 		case failure.Kind == FailurePostponed, failure.Kind == FailureLost && (lacksHistory || (e.IsResumed && !e.wasAdmitted)):
 			m.retryEntry(e, node) // A node may lack the blocks to answer for an old transaction, which must delay no other.
 		default:

@@ -57,9 +57,14 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	case api.StageRefused:
 		progress.Refusal = &api.Refusal{Code: state.Result.Code, Message: state.Result.Message, Final: isRefusalFinal}
 		return progress, nil
-	default:
-		return s.findProgressInHistory(ctx, current, state.IncludedHeight)
 	}
+	progress, err := s.findProgressInHistory(ctx, current, state.IncludedHeight)
+	// Stage unknown would make the client repeat the transaction for ever, although no block can include it any more.
+	if progress != nil && progress.Stage == api.StageUnknown && state.Result.Code == ledger.SubmitSequenceConsumed {
+		return nil, render.NewError(api.CodeHistoryUnavailable,
+			"transaction %s or another one has consumed its sequence number in a block that the ledger has pruned; use another node", current.id)
+	}
+	return progress, err
 }
 
 // renderIndexedProgress returns nil if only the history can describe outcome as of one block.

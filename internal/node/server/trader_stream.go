@@ -148,7 +148,11 @@ func (s *Server) newSessionClient(sender client) session.Client {
 			}
 			return s.admitOrders(flow, transaction.WorkBytes, overdraftBytes)
 		},
-		ChargeForgeries:  func(receipts []forwarder.Receipt) { s.chargeForgeries(flow, receipts) },
+		ChargeForgeries: func(receipts []forwarder.Receipt) { s.chargeForgeries(flow, receipts) },
+		IsFreeRepetition: func(transaction *forwarder.Transaction) bool {
+			// Only a held transaction has signatures that need no verification.
+			return s.gateway.Forwarder.IsHeld(transaction) || (s.gateway.Outcomes.FindHeight(transaction.ID) != 0 && s.checkForgeries(flow) == nil)
+		},
 		ChargeUnadmitted: func(cost int) bool { return s.limits.waitOutcomeRate.tryCharge(sender, cost) },
 		ReserveWait:      func() (func(), error) { return s.limits.admitWait(sender) },
 		FindOutcome:      s.findOutcomeLine,

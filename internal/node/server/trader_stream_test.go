@@ -370,6 +370,28 @@ func TestOrderFarBeyondCreditIsDeclinedUnlessHeld(t *testing.T) {
 	})
 }
 
+func TestRepetitionOfAnIncludedOrderNeedsNoCredit(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, included := n.openSession(t), signSellerAsk(0)
+		n.publishSigned(included)
+		n.exhaustBalance(admission.ClassOrder)
+		s.submit(0, included)
+		s.expectStatements("0:included")
+	})
+}
+
+func TestRepetitionWithANumberFromAPrunedBlockEndsForLackOfHistory(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, noOp := n.openSession(t), signSellerOperation(0, protocol.NoOp{})
+		n.ledger.statuses.Store(noOp.ComputeID(), ledgerapi.TransactionStatus{State: ledgerapi.StateUnknown, SearchedFrom: 2})
+		n.base.code.Store(ledger.SubmitSequenceConsumed)
+		s.submit(traderstream.FlagJSON, noOp)
+		time.Sleep(8 * ledgerRoundTrip)
+		statements := s.readStatements()
+		require.Equal(t, true, strings.HasPrefix(statements[len(statements)-1].Decline.Detail, api.HistoryUnavailablePrefix))
+	})
+}
+
 func TestCancelsBeyondTheRequestRateUseTheShareOfOrders(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		s := n.openSession(t)

@@ -74,6 +74,8 @@ type Client struct {
 	Key string
 	// Admit charges the client for transaction, or returns an *api.Error. The debt from an order may grow to overdraftBytes.
 	Admit func(transaction *forwarder.Transaction, overdraftBytes float64) error
+	// IsFreeRepetition reports whether the node can follow transaction without work for the ledger, so that it needs no credit.
+	IsFreeRepetition func(transaction *forwarder.Transaction) bool
 	// ChargeForgeries follows the verification of each transaction.
 	ChargeForgeries func(receipts []forwarder.Receipt)
 	// ChargeUnadmitted charges the client for the input that Admit does not cover, and reports whether that is within its limit.

@@ -95,7 +95,7 @@ func (s *Session) admitTransaction(added *transactionWait, request traderstream.
 		added.orderBytes = transaction.WorkBytes
 	}
 	if err := s.client.Admit(transaction, overdraftBytes); err != nil {
-		if floodErr := s.chargeUnadmitted(request); floodErr != nil || !s.hub.options.Forwarder.IsHeld(transaction) {
+		if floodErr := s.chargeUnadmitted(request); floodErr != nil || !s.client.IsFreeRepetition(transaction) {
 			return cmp.Or(floodErr, err)
 		}
 	}

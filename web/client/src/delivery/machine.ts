@@ -304,8 +304,9 @@ export class DeliveryMachine {
     if (entry.isPayment) return this.#startVerification(entry, link.node, "executed");
     this.#endEntry(entry, { type: "final", id: entry.id });
     if (entry.kind !== "no_op") return;
-    for (const other of [...this.#waiting]) {
-      if (formatSlot(other) === formatSlot(entry)) this.#startVerification(other, link.node, "failed");
+    for (const other of this.#listSlot(entry).filter(({ claimingNode }) => claimingNode === undefined)) {
+      if (other.link) this.#releaseEntries(other.link, [other]);
+      this.#startVerification(other, link.node, "failed");
     }
   }
 
@@ -349,7 +350,7 @@ export class DeliveryMachine {
   #failNoOp(noOp: Entry, code: string): void {
     this.#removeEntry(noOp, { type: "failed", id: noOp.id, code });
     if (code !== "insufficient_funds") return;
-    for (const entry of this.#getLane(noOp.lane)) if (entry.sequence === noOp.sequence) this.#gaps.add(entry);
+    for (const entry of this.#listSlot(noOp)) this.#gaps.add(entry);
   }
 
   #applyError(link: Link, error: ErrorInput): void {
@@ -368,7 +369,10 @@ export class DeliveryMachine {
       entry.mayBeHeld ||= kind === "lost";
       const stage = entry.mayBeHeld ? "unknown" : "busy";
       if (entry.inclusionHead === undefined && entry.stage !== stage) this.#setStage(entry, stage);
-      if (code === "history_unavailable") this.#startUnconfirmedTimer(entry, "no_history");
+      // Some nodes only drop a transaction if they cannot tell which one has consumed its sequence number.
+      const isConsumed = entry.sequence < (this.#finalSequences.get(entry.lane) ?? 0);
+      const isUndecided = code === "history_unavailable" || (code === "dropped" && isConsumed);
+      if (isUndecided) this.#startUnconfirmedTimer(entry, "no_history");
       // A node drops a transaction behind a gap. Each move restarts the count of blocks, so it may never stall.
       if (code === "dropped" && entry === this.#getLane(entry.lane)[0]) {
         this.#outputs.push({ type: "read_account", lane: entry.lane });
@@ -377,7 +381,9 @@ export class DeliveryMachine {
       const lacksHistory = entry.unconfirmed?.reason === "no_history" && retryAfterMs === 0;
       const isOld = kind === "lost" && (lacksHistory || (entry.isResumed && !entry.wasAdmitted));
       if (kind === "invalid") this.#applyRefusal(entry, node, code, 0);
-      else if (kind === "postponed" || isOld) this.#retryEntry(entry, node);
+      else if (entry.kind === "no_op" && isUndecided && this.#listSlot(entry).length === 1) {
+        this.#failNoOp(entry, "sequence_consumed"); // No call needs its outcome.
+      } else if (kind === "postponed" || isOld) this.#retryEntry(entry, node);
       else entries.push(entry);
     }
     if (entries.length === 0) return;
@@ -539,11 +545,20 @@ export class DeliveryMachine {
     this.#credit.retry();
   }
 
-  /** A transaction that a no-op is replacing waits for the end of that no-op. */
-  #getSendTimeMs({ kind, lane, sequence, dueMs }: Entry): number {
-    const isReplaced =
-      kind !== "no_op" && this.#getLane(lane).some((other) => other.sequence === sequence && other.kind === "no_op");
-    return isReplaced ? Infinity : Math.max(dueMs, this.#retryMs);
+  /**
+   * A transaction that a no-op is replacing waits for the end of that no-op. If a node lacks the history to end the no-op,
+   * it may still have the outcome of the transaction, so both are sent.
+   */
+  #getSendTimeMs(entry: Entry): number {
+    const isReplacing = ({ kind, unconfirmed }: Entry): boolean =>
+      kind === "no_op" && unconfirmed?.reason !== "no_history";
+    const isReplaced = entry.kind !== "no_op" && this.#listSlot(entry).some(isReplacing);
+    return isReplaced ? Infinity : Math.max(entry.dueMs, this.#retryMs);
+  }
+
+  /** Returns the entries with that lane and sequence number. */
+  #listSlot({ lane, sequence }: Entry): Entry[] {
+    return this.#getLane(lane).filter((other) => other.sequence === sequence);
   }
 
   #getLane(lane: number): Entry[] {
