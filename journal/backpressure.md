@@ -94,4 +94,7 @@ On separate machines, one run before that last change had a withdrawal p99 of 3.
 
 Not counting a fork's own blocks was not enough. In the model of `TestForksAloneStartNoLimit`, signers that need 60% of an interval, with forks in 5% of the blocks, started the limit after 58 blocks.
 Each orphaned block now excuses 1.25 missed ones, up to 6, and that allowance falls by a quarter of a block in each block. None of four such loads starts the limit in 50,000 blocks, and starved signers still do within 20.
-The price is that a real lag just after a fork is limited up to 1.5 s later.
+The price was that a real lag just after a fork was limited up to 1.5 s later, and that broke the promise of four blocks (N19, A34).
+
+So there are now two limits. One follows the whole lag, falls by a quarter in each block from the fourth missed one, and ends as soon as no batch is that late.
+The other ignores what forks explain, and rises slowly, as before. Without forks they fall together, so nothing changes. A block in which signers still replay a fork had room, so the promise does not allow excusing it.

@@ -32,7 +32,7 @@ const (
 	outageMs = 30 * ledger.SecondMs
 	// rateDecay is the part of the admitted rate's samples that each block keeps.
 	rateDecay = 0.75
-	// Signers undo and replace each block that a fork orphans, which excuses forkCostBlocks missed blocks. Forks in quick succession add up
+	// Signers undo and replace each block that a fork orphans, which explains forkCostBlocks missed blocks. Forks in quick succession add up
 	// to forkBacklogBlocksMax, and signers that keep pace work off at least forkRecoveryBlocks in each block.
 	forkCostBlocks, forkBacklogBlocksMax, forkRecoveryBlocks = 1.25, 6, 0.25
 	// missedHeightsMax bounds the measured lag.
@@ -60,14 +60,15 @@ type Backpressure struct {
 	lateRateSum    float64
 	lateBlockCount int
 	blockTime      time.Time
-	limit          float64
+	// limit answers the lag that forks do not explain, and rises slowly. lateLimit answers the whole lag, and ends as soon as no batch is late.
+	limit, lateLimit float64
 }
 
 // NewBackpressure returns a Backpressure without a limit.
 func NewBackpressure(profile ledger.Profile, now time.Time) *Backpressure {
 	return &Backpressure{
 		outageBlocks: int(profile.CountBlocks(outageMs)), recoveryBlocks: float64(max(recoveryBlocksMin, profile.CountBlocks(recoveryMs))),
-		blockTime: now, limit: math.Inf(1),
+		blockTime: now, limit: math.Inf(1), lateLimit: math.Inf(1),
 	}
 }
 
@@ -75,7 +76,7 @@ func NewBackpressure(profile ledger.Profile, now time.Time) *Backpressure {
 func (b *Backpressure) RecordOrders(sizeBytes float64) { b.admittedBytes += sizeBytes }
 
 // GetLimit returns the bytes of orders that the node may admit in one second, or infinity.
-func (b *Backpressure) GetLimit() float64 { return b.limit }
+func (b *Backpressure) GetLimit() float64 { return min(b.limit, b.lateLimit) }
 
 // ObserveBlock updates the limit for a new head. Forks and gaps are allowed.
 func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitingClients bool) {
@@ -85,10 +86,15 @@ func (b *Backpressure) ObserveBlock(block *event.Block, now time.Time, hasWaitin
 
 	previousLag := len(b.missedHeights)
 	lag := b.updateLag(block)
-	lag, previousLag = lag-int(b.forkBacklogBlocks), previousLag-int(b.forkBacklogBlocks)
 	if b.idleBlocks > b.outageBlocks {
 		lag = 0
 	}
+	if lag < lateBlocksMin {
+		b.lateLimit = math.Inf(1)
+	} else if lag > previousLag {
+		b.lateLimit = max(orderBytesPerSecondMin, lagDecrease*min(b.GetLimit(), admittedRate))
+	}
+	lag, previousLag = lag-int(b.forkBacklogBlocks), previousLag-int(b.forkBacklogBlocks)
 	if lag >= lateBlocksMin-1 {
 		if b.punctualBlocks > 0 {
 			b.lateRateSum, b.lateBlockCount = 0, 0

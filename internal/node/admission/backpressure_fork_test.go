@@ -9,6 +9,7 @@ import (
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/payout"
+	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -59,34 +60,58 @@ func (m *forkModel) produceBlocks(forkDepth uint64) {
 	}
 }
 
-// countBlocksUntilLimit returns blockCountMax if no limit starts.
-func countBlocksUntilLimit(replayTime, forkProbability float64, blockCountMax int) int {
+// runForkModel calls observe after each of blockCount intervals, until that returns false.
+func runForkModel(replayTime, forkProbability float64, blockCount int, observe func(m *forkModel, count int) bool) {
 	m, random := &forkModel{Backpressure: NewBackpressure(ledger.ProfileFast, time.Time{}), replayTime: replayTime}, rand.New(rand.NewPCG(1, 2))
-	for count := range blockCountMax {
+	for count := range blockCount {
 		var forkDepth uint64
 		if count > ledger.FinalityDepth && random.Float64() < forkProbability {
 			forkDepth = 1 + random.Uint64N(ledger.FinalityDepth)
 		}
-		if m.produceBlocks(forkDepth); !math.IsInf(m.GetLimit(), 1) {
-			return count
+		if m.produceBlocks(forkDepth); !observe(m, count) {
+			return
 		}
 	}
-	return blockCountMax
 }
 
-func TestForksAloneStartNoLimit(t *testing.T) {
-	const blockCount = 50_000
+func TestForksAloneLimitOrdersExactlyWhileABatchIsLate(t *testing.T) {
+	lateCount := 0
 	for _, test := range []struct{ replayTime, forkProbability float64 }{{0.3, 0.05}, {0.6, 0.05}, {0.3, 0.2}, {0.5, 0.1}} {
-		if count := countBlocksUntilLimit(test.replayTime, test.forkProbability, blockCount); count < blockCount {
-			t.Errorf("with %+v, the limit started after %d blocks", test, count)
+		runForkModel(test.replayTime, test.forkProbability, 50_000, func(m *forkModel, count int) bool {
+			isLate := len(m.missedHeights) >= lateBlocksMin
+			if isLate {
+				lateCount++
+			}
+			if isLate == math.IsInf(m.GetLimit(), 1) {
+				t.Fatalf("with %+v, the limit is %g after %d blocks, of which a batch has missed %d", test, m.GetLimit(), count, len(m.missedHeights))
+			}
+			return true
+		})
+	}
+	require.Equal(t, true, lateCount > 0)
+}
+
+func TestEachLateBlockAfterAForkLowersTheLimitByAQuarter(t *testing.T) {
+	m := newSignerModel(ledger.ProfileFast)
+	m.produceBlocks(20, 2)
+	m.outstanding = []*payout.Batch{{Transaction: ledger.Transaction{Anchor: ledger.BlockRef{Height: 19}}}}
+	// Block 25 is the fourth that the batch misses, and starts the limit.
+	for m.height = 19; m.height <= 28; m.height++ {
+		previousLimit := min(m.GetLimit(), peakBytesPerSecond)
+		m.RecordOrders(previousLimit * m.interval.Seconds())
+		if m.observeBlock(nil); m.height > 25 && m.GetLimit() > 0.751*previousLimit {
+			t.Fatalf("block %d changed the limit from %g to %g", m.height, previousLimit, m.GetLimit())
 		}
 	}
 }
 
 func TestForksDoNotHideStarvedSigners(t *testing.T) {
 	for _, forkProbability := range []float64{0, 0.05, 0.2} {
-		if count := countBlocksUntilLimit(2, forkProbability, 100); count > 20 {
-			t.Errorf("with forks in %.2f of the blocks, the limit started after %d, expected at most 20", forkProbability, count)
-		}
+		runForkModel(2, forkProbability, 100, func(m *forkModel, count int) bool {
+			if count > 20 {
+				t.Fatalf("with forks in %.2f of the blocks, no lasting limit started within 20", forkProbability)
+			}
+			return math.IsInf(m.limit, 1)
+		})
 	}
 }

@@ -152,7 +152,7 @@ func TestForkSetsNoLimitWhileSigningTakesTwoBlocks(t *testing.T) {
 	m.produceBlocks(20, 2)
 	// The first replacement seals a batch, whose signers replay three blocks before they sign it.
 	m.outstanding = []*payout.Batch{{Transaction: ledger.Transaction{Anchor: ledger.BlockRef{Height: 19}}}}
-	for m.height = 19; m.height <= 25; m.height++ {
+	for m.height = 19; m.height <= 24; m.height++ {
 		m.observeBlock(nil)
 	}
 	require.Equal(t, math.Inf(1), m.GetLimit())
