@@ -144,12 +144,20 @@ func (s *session) waitForFinalOutcome(ctx context.Context, sent *request, early 
 		errors.As(lateErr, new(*client.RefusedError)) || errors.Is(lateErr, client.ErrOverloaded) {
 		return nil, lateErr
 	}
+	if outcome := s.waitForFinalLookup(ctx, s.nodes, early.ID); outcome != nil {
+		return outcome, nil
+	}
+	return nil, &client.UnconfirmedError{TransactionID: early.ID, Cause: ctx.Err()}
+}
+
+// waitForFinalLookup returns nil once ctx has ended.
+func (r *recorder) waitForFinalLookup(ctx context.Context, nodes *client.Client, id ledger.Hash) *api.TransactionLookup {
 	for {
-		if outcome, err := s.nodes.LookupTransaction(ctx, early.ID); err == nil && outcome.Inclusion != nil && outcome.Inclusion.Final {
-			return outcome, nil
+		if outcome, err := nodes.LookupTransaction(ctx, id); err == nil && outcome.Inclusion != nil && outcome.Inclusion.Final {
+			return outcome
 		}
-		if !s.waitForPoll(ctx) {
-			return nil, &client.UnconfirmedError{TransactionID: early.ID, Cause: ctx.Err()}
+		if !r.waitForPoll(ctx) {
+			return nil
 		}
 	}
 }

@@ -54,7 +54,12 @@ func (c *checker) collectBalanceChanges() map[holding][]balanceChange {
 		}
 	}
 	for _, owed := range c.debts {
-		addChange(owed.height, owed.owner, owed.Coin, -int64(owed.Amount))
+		if !owed.owner.IsZero() {
+			addChange(owed.height, owed.owner, owed.Coin, -int64(owed.Amount))
+		}
+	}
+	for vote := range c.listings {
+		addChange(vote.ActivationHeight, vote.Token.Issuer, vote.Symbol, int64(vote.Token.InitialSupply))
 	}
 	c.visitStreamedChanges(addChange)
 	return changes
@@ -114,6 +119,9 @@ func (c *checker) checkBalances(r *result) {
 		}
 	}
 	for height, limit := range c.collectLimits() {
+		if height >= c.closingHeight { // A closing credits the operators' fees and bonds, which no stream shows.
+			continue
+		}
 		r.evidence["blocks_with_totals"]++
 		for _, asset := range limit.Assets {
 			actual, expected := parseUnits(asset.Idle)+parseUnits(asset.Held), int64(0)

@@ -76,8 +76,12 @@ func (c *checker) isForked(height uint64) bool {
 func (c *checker) findTipHeights() map[ledger.BlockRef]uint64 {
 	tipHeights := map[ledger.BlockRef]uint64{}
 	for _, block := range c.publications {
-		if block.Branch > 0 && block.Branch <= uint64(len(c.Forks)) {
-			tipHeights[block.BlockRef] = max(block.Height, c.Forks[block.Branch-1].TipHeight)
+		forkNumber := block.Branch
+		if c.HasRestore && forkNumber > firstRestoredBranch {
+			forkNumber = forkNumber - firstRestoredBranch + c.restoredForkIndex
+		}
+		if forkNumber > 0 && forkNumber <= uint64(len(c.Forks)) {
+			tipHeights[block.BlockRef] = max(block.Height, c.Forks[forkNumber-1].TipHeight)
 		}
 	}
 	return tipHeights
@@ -105,6 +109,10 @@ func (c *checker) checkRequests(r *result) {
 		r.require(!isConfirmed[id], "transaction %s confirmed two requests", id)
 		isConfirmed[id] = true
 		final, found := c.transactions[id]
+		if found && sent.Client == clientTypeScript && isNoOp(final.Operations[len(final.Operations)-1]) { // It is the client's nonce.
+			final.IncludedTransaction = new(*final.IncludedTransaction)
+			final.Operations = final.Operations[:len(final.Operations)-1]
+		}
 		r.require(found && final.height == height && final.Sender == sent.Sender && reflect.DeepEqual(c.removeConditions(r, id, final, sent), c.deriveOperations(sent)),
 			"transaction %s was confirmed in block %d, which lacks the request", id, height)
 		r.require(sent.hasOutcomes(), "transaction %s has %d outcomes for %d operations",
@@ -112,10 +120,15 @@ func (c *checker) checkRequests(r *result) {
 	}
 	for id, final := range c.transactions {
 		// The client fills a gap in its sequence numbers with a no-op.
-		isNoOp := reflect.DeepEqual(final.Operations, protocol.WrapOperations(protocol.NoOp{}))
-		r.require(!isTrader[final.Sender] || isConfirmed[id] || isNoOp,
+		r.require(!isTrader[final.Sender] || isConfirmed[id] || (len(final.Operations) == 1 && isNoOp(final.Operations[0])),
 			"transaction %s executed in block %d, but the client did not confirm it", id, final.height)
 	}
+}
+
+func isNoOp(operation ledger.Operation) bool {
+	decoded, _ := protocol.DecodeOperation(operation.Data)
+	_, isMatch := decoded.(protocol.NoOp)
+	return isMatch
 }
 
 // hasOutcomes reports whether r is final with one outcome for each operation. A rotation of the sender's key, which is last, has none.

@@ -52,6 +52,7 @@ func (c *checker) collectDebts() map[protocol.PayoutID]debt {
 			}
 		}
 	}
+	c.addClosingDebts(addDebt)
 	return debts
 }
 

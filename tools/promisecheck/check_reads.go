@@ -144,7 +144,9 @@ func (a answer) compareStateRead(received *response, t target, common *commonFie
 				unpaidCount++
 			}
 		}
-		a.compareValues("queues", queue.LimitRefundCount+queue.WithdrawalCount+queue.SealedCount+queue.AcceptedCount+queue.RefusedCount, unpaidCount)
+		if a.state.Height < a.closingHeight { // No stream shows the operators' closing payouts.
+			a.compareValues("queues", queue.LimitRefundCount+queue.WithdrawalCount+queue.SealedCount+queue.AcceptedCount+queue.RefusedCount, unpaidCount)
+		}
 	case "blocks":
 		for _, block := range decodeBody[api.Page[api.Block]](a.result, received).Items {
 			a.require(block.Height <= a.state.Height && a.hasBlock(block.Height, block.BlockHash), "%s: block %d is no ancestor", received, block.Height)

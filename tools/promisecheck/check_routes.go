@@ -25,7 +25,9 @@ const (
 func (c *checker) checkPostedSignatures(r *result) {
 	signingKeys := map[ledger.Address]ledger.PublicKey{}
 	for _, operator := range c.Genesis.Operators {
-		signingKeys[operator.SigningKey.Address()] = operator.SigningKey
+		for _, key := range c.listSigningKeys(operator) {
+			signingKeys[key.Address()] = key
+		}
 	}
 	for final, post := range decodeOperations[protocol.PostSignatures](c) {
 		for _, posted := range post.Signatures {

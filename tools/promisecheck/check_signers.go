@@ -63,7 +63,7 @@ func (c *checker) listSuspendedWeights(authority *ledger.Authority, height uint6
 		return nil // Version 1 removes a signer instead.
 	}
 	for _, operator := range c.Genesis.Operators {
-		index, hasKey := authority.FindKey(operator.SigningKey)
+		index, hasKey := c.findSeat(authority, operator)
 		exit := c.departures[operator.Owner]
 		// From rules version 4 on a suspended key stays in the authority, so the ledger itself shows when a leaver is unseated.
 		hasLeft := height >= exit.unseatedHeight || (c.getRulesVersion(height) >= 4 && height > exit.requestHeight)
@@ -77,7 +77,7 @@ func (c *checker) listSuspendedWeights(authority *ledger.Authority, height uint6
 // hasReducedWeight reports whether key has the weight that a suspended genesis operator keeps from rules version 4 on.
 func (c *checker) hasReducedWeight(key ledger.WeightedKey) bool {
 	return slices.ContainsFunc(c.Genesis.Operators, func(operator protocol.GenesisOperator) bool {
-		return operator.SigningKey == key.Key && key.Weight == protocol.MulDivCeil(operator.Bond, 100-activeThresholdPercent, 100)
+		return slices.Contains(c.listSigningKeys(operator), key.Key) && key.Weight == protocol.MulDivCeil(operator.Bond, 100-activeThresholdPercent, 100)
 	})
 }
 
@@ -129,7 +129,7 @@ func (c *checker) checkSuspension(r *result) {
 		c.checkSeatOwners(r, batch)
 		for _, operator := range c.Genesis.Operators {
 			if c.getRulesVersion(batch.Anchor.Height) >= 4 && batch.Anchor.Height < c.departures[operator.Owner].requestHeight {
-				_, hasKey := authority.FindKey(operator.SigningKey)
+				_, hasKey := c.findSeat(authority, operator)
 				r.require(hasKey, "block %d removes the key of %s, which has not left", batch.height, operator.Owner)
 			}
 		}
@@ -145,7 +145,7 @@ func (c *checker) checkSeatOwners(r *result, rotation finalTransaction) {
 		if c.getRulesVersion(rotation.Anchor.Height) >= 5 {
 			expected = operator.Owner
 		}
-		if index, hasKey := authority.FindKey(operator.SigningKey); hasKey {
+		if index, hasKey := c.findSeat(authority, operator); hasKey {
 			r.require(authority.Keys[index].Owner == expected, "block %d gives key %s the owner %s, expected %s",
 				rotation.height, operator.SigningKey, authority.Keys[index].Owner, expected)
 		}
@@ -170,7 +170,7 @@ func (c *checker) checkSeatsAndLimit(r *result) {
 		for _, operator := range c.Genesis.Operators {
 			if height < c.departures[operator.Owner].requestHeight {
 				bonds = append(bonds, operator.Bond)
-			} else if _, hasKey := c.authorities[height].FindKey(operator.SigningKey); hasKey {
+			} else if _, hasKey := c.findSeat(c.authorities[height], operator); hasKey {
 				leavingBonds = append(leavingBonds, operator.Bond)
 			}
 		}

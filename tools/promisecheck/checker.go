@@ -83,6 +83,14 @@ var allChecks = []check{
 	{"keys", 5, 0, (*checker).checkKeys},
 	{"matching-pause", 5, 0, (*checker).checkMatchingPause},
 	{"conditions", 6, 0, (*checker).checkConditions},
+	{"other-clients", 6, 0, (*checker).checkOtherClients},
+	{"connector", 6, 0, (*checker).checkConnector},
+	{"handovers", 5, needsSimulator, (*checker).checkHandovers},
+	{"replica-changes", 1, needsSimulator, (*checker).checkReplicaChanges},
+	{"restores", 5, needsSimulator, (*checker).checkRestores},
+	{"substitutes", 5, needsSimulator, (*checker).checkSubstitutes},
+	{"listings", 5, 0, (*checker).checkListings},
+	{"closing", 5, 0, (*checker).checkClosing},
 	{"token-logs", 5, needsEVM, (*checker).checkTokenLogs},
 }
 
@@ -100,6 +108,13 @@ type checker struct {
 	departures map[ledger.Address]departure
 	// activationHeights has the first block of each rules version that the chain reached or skipped.
 	activationHeights map[uint64]uint64
+	// restoredForkIndex is the index in Forks of the first one after a restore.
+	restoredForkIndex uint64
+	namedKeys         map[ledger.Address][]namedKey
+	// listings has the block in which each listing vote passed.
+	listings map[protocol.ListingVote]uint64
+	// closingHeight and closedHeight are the results of findClosing.
+	closingHeight, closedHeight uint64
 	// switchRequests caches listSwitchRequests.
 	switchRequests map[ledger.Address][]switchRequest
 }
@@ -127,9 +142,14 @@ func runChecks(source *record, checks []check) (results []*result) {
 	c := &checker{record: source, finalChain: indexChain(source)}
 	if c.EVM != nil {
 		c.Forks = c.inferForks()
+	} else if c.HasRestore {
+		earlier := c.inferForksBeforeRestore()
+		c.Forks, c.restoredForkIndex = append(earlier, c.Forks...), uint64(len(earlier))
 	}
 	c.activationHeights = c.findActivationHeights()
 	c.accountEvents = c.collectAccountEvents()
+	c.namedKeys, c.listings = c.collectNamedKeys(), c.collectListings()
+	c.closingHeight, c.closedHeight = c.findClosing()
 	c.debts = c.collectDebts()
 	c.streamModel, c.balanceChanges = buildStreamModel(c.blocks, c.accountEvents), c.collectBalanceChanges()
 	c.mustPay = c.findPayingHeights(c.hasThresholdOfPeers)

@@ -96,7 +96,7 @@ func editFills(edit func(*api.Fill)) func(*record) {
 }
 
 func TestRecordOfCorrectNetworkPasses(t *testing.T) {
-	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture, evmFixture, version6Fixture} {
+	for _, path := range []string{version1Fixture, version2Fixture, upgradeFixture, evmFixture, version6Fixture, lifecycleFixture} {
 		results := runChecks(loadFixture(t, path), allChecks)
 		if path == version6Fixture {
 			removeViolation(t, results, version6Violation)
@@ -191,11 +191,12 @@ func listVersion1Corruptions() []corruption {
 func TestEachCheckFailsOnACorruptedRecord(t *testing.T) {
 	isTested := map[string]bool{}
 	for fixturePath, corruptions := range map[string][]corruption{
-		version1Fixture: listVersion1Corruptions(),
-		version2Fixture: listVersion2Corruptions(),
-		upgradeFixture:  listUpgradeCorruptions(),
-		evmFixture:      listEVMCorruptions(),
-		version6Fixture: slices.Concat(listConditionCorruptions(), listMatchingCorruptions(), listReadCorruptions(), listSubscriptionCorruptions()),
+		version1Fixture:  listVersion1Corruptions(),
+		version2Fixture:  listVersion2Corruptions(),
+		upgradeFixture:   listUpgradeCorruptions(),
+		lifecycleFixture: listLifecycleCorruptions(),
+		evmFixture:       listEVMCorruptions(),
+		version6Fixture:  slices.Concat(listConditionCorruptions(), listMatchingCorruptions(), listReadCorruptions(), listSubscriptionCorruptions()),
 	} {
 		for _, test := range corruptions {
 			isTested[test.check] = true

@@ -36,6 +36,8 @@ func newRecordCommand() *cobra.Command {
 	flags.Uint64Var(&options.seed, "seed", 1, "seed with which the network was prepared")
 	flags.IntVar(&options.traderCount, "traders", 600, "number of traders; at most the number in the genesis")
 	flags.BoolVar(&options.hasConditions, "conditions", false, "give one operation in eight conditions that often fail")
+	flags.BoolVar(&options.isLifecycle, "lifecycle", false, "for run-local lifecycle: also use the other clients, expect one restore, and record until the exchange has closed")
+	flags.StringVar(&options.typeScriptURL, "typescript-driver", "", "with --lifecycle, the URL that web/e2e/case-driver.ts has printed")
 	flags.DurationVar(&options.duration, "duration", 5*time.Minute, "time during which traders send requests; SIGINT ends it early")
 	flags.DurationVar(&options.drainTimeout, "drain-timeout", 3*time.Minute, "further time for requests to become final")
 	return command

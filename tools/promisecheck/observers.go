@@ -43,6 +43,9 @@ func (r *recorder) startObservers(ctx context.Context) *sync.WaitGroup {
 		if r.evm == nil {
 			observers.Go(func() { r.pollReplica(ctx, index) })
 		}
+		if r.isLifecycle {
+			observers.Go(func() { r.pollMembership(ctx, index) })
+		}
 	}
 	for index, nodeURL := range r.nodeURLs {
 		observers.Go(func() { r.pollNode(ctx, index, nodeURL) })

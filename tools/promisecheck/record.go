@@ -30,13 +30,18 @@ type entry struct {
 	Statement    *statementTrial    `json:"statement,omitempty"`
 	Subscription *subscriptionTrial `json:"subscription,omitempty"`
 	Pages        []*response        `json:"pages,omitempty"`
+	Connector    *connectorOrder    `json:"connector,omitempty"`
+	Membership   *membershipReport  `json:"membership,omitempty"`
 	Trailer      *trailer           `json:"trailer,omitempty"`
 }
 
-// request is one transaction of a trader and the result that the Go client returned.
+// request is one transaction of a trader and the result that its client returned.
 type request struct {
 	Sender     ledger.Address     `json:"sender"`
 	Operations []ledger.Operation `json:"operations"`
+	// Client is empty for the Go client. Otherwise Ending is what that client has reported, and Outcome is a node's lookup.
+	Client string `json:"client,omitempty"`
+	Ending string `json:"ending,omitempty"`
 	// ExpectedDepositStatus is set if the memo alone decides whether the deposit is credited.
 	ExpectedDepositStatus string `json:"expected_deposit_status,omitempty"`
 	// Outcome is final. If it is nil, Error says why.
@@ -87,6 +92,8 @@ type trailer struct {
 	Authority       *ledger.Authority `json:"authority"`
 	Forks           []ledgerapi.Fork  `json:"forks"`
 	BlockIntervalMs int64             `json:"block_interval_ms,omitempty"`
+	// HasRestore is set if a restore has started epoch 1. Forks then lacks those of epoch 0.
+	HasRestore bool `json:"has_restore,omitempty"`
 	// StartTimeMs is the Unix time from which the record's other times count. A record before rules version 6 lacks it.
 	StartTimeMs int64 `json:"start_time_ms,omitempty"`
 	// ReplicaHashes holds each replica's hash of the last final block, or zero if it served none.
@@ -114,6 +121,8 @@ type record struct {
 	stageReports       []*stageReport
 	statementTrials    []*statementTrial
 	subscriptionTrials []*subscriptionTrial
+	connectorOrders    []*connectorOrder
+	membershipReports  []*membershipReport
 	// Each of readTrials is a single response, or consecutive pages of one list.
 	readTrials [][]*response
 	// rebootCount is how often a majority of the replicas lost their watermarks, which no response shows.
@@ -186,6 +195,10 @@ func decodeRecord(lines io.Reader) (*record, error) {
 			decoded.statementTrials = append(decoded.statementTrials, line.Statement)
 		case line.Subscription != nil:
 			decoded.subscriptionTrials = append(decoded.subscriptionTrials, line.Subscription)
+		case line.Connector != nil:
+			decoded.connectorOrders = append(decoded.connectorOrders, line.Connector)
+		case line.Membership != nil:
+			decoded.membershipReports = append(decoded.membershipReports, line.Membership)
 		case len(line.Pages) > 0:
 			decoded.readTrials = append(decoded.readTrials, line.Pages)
 		case line.Trailer != nil:

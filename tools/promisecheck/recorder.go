@@ -28,14 +28,15 @@ import (
 const trailingBlockCount = 10
 
 type recordOptions struct {
-	kalderaPath, evmURL    string
-	ledgerURLs             []string
-	nodeURLs, gatewayURLs  []string
-	burstHeight            uint64
-	seed                   uint64
-	traderCount            int
-	hasConditions          bool
-	duration, drainTimeout time.Duration
+	kalderaPath, evmURL        string
+	ledgerURLs                 []string
+	nodeURLs, gatewayURLs      []string
+	burstHeight                uint64
+	seed                       uint64
+	traderCount                int
+	hasConditions, isLifecycle bool
+	typeScriptURL              string
+	duration, drainTimeout     time.Duration
 }
 
 type recorder struct {
@@ -47,6 +48,8 @@ type recorder struct {
 	evm     *evmrpc.Client
 	genesis *protocol.Genesis
 	keys    []*ledger.PrivateKey
+	// keyDirectory holds the key files of the CLI and the connector.
+	keyDirectory string
 	// fundingKey is the last of keys. It tops up wallets instead of trading.
 	fundingKey    *ledger.PrivateKey
 	blockInterval time.Duration
@@ -77,9 +80,16 @@ func recordNetwork(ctx context.Context, options recordOptions, path string) (err
 	ctx, cancel := context.WithTimeout(ctx, options.duration+2*options.drainTimeout)
 	defer cancel()
 	r := &recorder{recordOptions: options, startTime: time.Now(), mempoolReports: make(chan stageReport), timerDelaysMs: map[int64]int64{}}
+	if err := options.validateLifecycle(); err != nil {
+		return err
+	}
 	if err := r.connect(ctx); err != nil {
 		return err
 	}
+	if r.keyDirectory, err = os.MkdirTemp("", "promisecheck"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.keyDirectory)) }()
 	if err := r.deriveKeys(); err != nil {
 		return err
 	}
@@ -186,7 +196,12 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 		r.isDraining.Store(true)
 		stopSignals()
 	})
-	for index := range len(r.keys) - 1 {
+	goTraderCount := len(r.keys) - 1
+	if r.isLifecycle {
+		goTraderCount -= otherClientCount
+		r.startOtherClients(traderCtx, traders, goTraderCount)
+	}
+	for index := range goTraderCount {
 		traders.Go(func() error { return r.runTrader(traderCtx, index) })
 	}
 	if r.evm == nil {
@@ -199,8 +214,13 @@ func (r *recorder) recordTraffic(ctx context.Context) (lastHeight uint64, err er
 	if err := traders.Wait(); err != nil {
 		return 0, err
 	}
+	slog.Info("traders finished", "height", r.ledgerHeight.Load())
+	if r.isLifecycle {
+		if err := r.waitUntilClosed(ctx); err != nil {
+			return 0, err
+		}
+	}
 	lastHeight = r.ledgerHeight.Load() + trailingBlockCount
-	slog.Info("traders finished", "height", lastHeight)
 	for r.ledgerHeight.Load() < lastHeight+trailingBlockCount {
 		if !r.waitForPoll(ctx) {
 			return 0, fmt.Errorf("the ledger stopped at block %d: %w", r.ledgerHeight.Load(), ctx.Err())
@@ -216,7 +236,7 @@ func (r *recorder) writeTrailer(ctx context.Context, lastHeight uint64) error {
 	}
 	last := &trailer{Version: recordFormatVersion, Genesis: r.genesis, Authority: custody.Authority, StartTimeMs: r.startTime.UnixMilli()}
 	last.BlockIntervalMs, last.TimerDelaysMs = r.blockInterval.Milliseconds(), r.timerDelaysMs
-	last.ReplicaHashes = r.fetchReplicaHashes(ctx, lastHeight)
+	last.ReplicaHashes, last.HasRestore = r.fetchReplicaHashes(ctx, lastHeight), r.isLifecycle
 	if r.evm != nil {
 		last.EncodedBlocks = make([][]byte, r.genesis.Start.Height+1)
 		last.EVM, err = r.fetchEVMRecord(ctx, lastHeight)
