@@ -6,13 +6,23 @@
 
 **Cause:** The minimum limit exceeded that capacity, so only the window bounded the queue, and kept it steady. A steady delay raised the baseline, which widened the window, and so on.
 
-**Fix:** At the minimum limit, the baseline is raised only once until the limit ends. The p99 was then 1.6 and 3.3 s.
+**Fix:** The minimum window no longer depends on the baseline: it is the minimum rate over a route of 220 ms. Above that, the window follows the controller's own rate, which may now fall below the minimum.
+So a wrong baseline cannot feed itself, and the rule about the minimum limit is gone. The rate at which a node sends and admits keeps its minimum.
 
-**Failed attempt:** Never raising it at the minimum gave 1.9 s. But two rises of the route by 400 ms then failed 1,298 calls, against 1 before and 4 with the fix.
+| Build | Cancel p99 with the proxy, s | Slowest cancel on a simulated clock, s |
+|---|---|---|
+| The first fix, below | 1.8; 3.3, where the carried load fell to a quarter at the end | 5.5, and rising |
+| No minimum at all | Not run | 0.7 |
+| In use | 1.5; 1.8 | 0.9 |
 
-**What remains:** The one raise can still be wrong, and so can the baseline's expiry. In the slower run, the carried load fell by half at the end.
-On a simulated clock, with a ledger that carries 17 transactions a second and 10 cancels among them, the baseline rose from 0.22 to 3.8 s in a minute, and cancels took 5.4 s.
-Each expiry adopts round trips that include the node's own queue. A fix needs a sample with an empty queue, as BBR's probe takes one, and was not tried.
-`TestExpectedFailureOwnQueueAtTheLedgerIsNoLongerRoute` shows it.
+Old and new ran at the same time. The simulated ledger carries 17 transactions a second, 10 of them cancels. After two rises of the route by 400 ms, 29 calls failed, against 38 before.
 
-**Test:** `TestSteadyDelayRaisesTheBaselineOnceAtTheMinimumLimit`.
+**Failed attempts:**
+
+- Never raising the baseline at the minimum gave 1.9 s. But two rises of the route by 400 ms then failed 1,298 calls.
+- Raising it only once there was the first fix. Each expiry of the baseline still adopted the node's own queue.
+- Without any minimum, [jitter](NODE-603-jitter-mistaken-for-a-queue.md) took a healthy ledger's orders to almost none.
+
+**Cost:** Under a limit, a route longer than 220 ms can carry less than the minimum rate. With 400 ms of simulated jitter it carried 7 large orders a second instead of 10.
+
+**Test:** `TestOwnQueueAtTheLedgerStaysShortBelowTheMinimumRate`. It replaces the test of the single raise.

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -37,18 +38,18 @@ func TestExpectedFailureEvictedTransactionLeavesStageMempool(t *testing.T) {
 	require.ExpectedFailure(t, "CALL-35", stage == api.StageMempool)
 }
 
-// The route stays the same, while the ledger slows until it carries less than pacedBytesPerSecondMin. The clock is simulated.
-func TestExpectedFailureOwnQueueAtTheLedgerIsNoLongerRoute(t *testing.T) {
-	var baseline, cancelDelayMax time.Duration
+// The ledger has capacity to spare, while each round trip is up to 200 ms longer than the least. The clock is simulated.
+func TestExpectedFailureJitterOfTheRouteLimitsNoOrders(t *testing.T) {
+	const step, stepsPerPeriod = 50 * time.Millisecond, 200
+	admittedCount := 0
 	runWithPacedLoad(t, func(l *pacedLoad) {
-		for _, offerCount := range []time.Duration{4, 8, 16, 24} {
-			l.useLedger(func() { l.serviceTime = offerCount * offerInterval })
-			l.offerOrders(5 * time.Second)
+		random := rand.New(rand.NewPCG(1, 1))
+		for index := range 2 * stepsPerPeriod {
+			l.useLedger(func() { l.extraDelay = time.Duration(random.IntN(200)) * time.Millisecond })
+			if l.offerOrders(step); index >= stepsPerPeriod {
+				admittedCount += l.admittedCount
+			}
 		}
-		l.offerOrders(25 * time.Second)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		baseline, cancelDelayMax = l.pool.pacer.getBaseline(), l.cancelDelayMax
 	})
-	require.ExpectedFailure(t, "NODE-602", baseline > 2*roundTrip && cancelDelayMax > time.Second)
+	require.ExpectedFailure(t, "NODE-603", admittedCount < int(stepsPerPeriod*step/offerInterval)/2)
 }

@@ -8,9 +8,10 @@ import (
 
 // journal/ledger-pacing.md has the measurements behind these values.
 const (
-	// Besides the urgent transactions, the limit always covers pacedBytesPerSecondMin. That exceeds the 200 orders which the admission
-	// policy admits at any delay.
+	// Besides the urgent transactions, the rate always covers pacedBytesPerSecondMin, and so does the window over a route of routeRoundTripMax.
+	// That exceeds the 200 orders which the admission policy admits at any delay.
 	pacedBytesPerSecondMin = 48 << 10
+	routeRoundTripMax      = 220 * time.Millisecond
 	// pacedBatchInterval replaces limits.batchInterval while the rate is limited or the ledger is overdue, because large batches cost the ledger less.
 	pacedBatchInterval = 80 * time.Millisecond
 	// The rate holds a lane back for at most pacedWaitMax, because its client may send the next cancel through another node.
@@ -63,8 +64,6 @@ type pacer struct {
 	periodCount int
 	// delayedPeriods holds the latest periods in a row whose delay would start or lower a limit, up to steadyPeriodCount.
 	delayedPeriods []periodRoundTrips
-	// hasRaisedBaseline is set once followLongerRoute has raised the baseline under the current limit.
-	hasRaisedBaseline bool
 	// sendTimes lists the batches after the newest one that has had an answer, which took lastRoundTrip.
 	sendTimes     []time.Time
 	lastRoundTrip time.Duration
@@ -107,6 +106,11 @@ func (p *pacer) getBaseline() time.Duration { return min(p.baselines[0], p.basel
 
 func (p *pacer) isLimiting() bool { return p.congestionScore > 0 }
 
+// getSendRateMax is bytesPerSecond with its minimum. The window uses bytesPerSecond itself, so that it follows a slower ledger.
+func (p *pacer) getSendRateMax() float64 {
+	return max(p.bytesPerSecond, p.urgentRate+pacedBytesPerSecondMin)
+}
+
 // allowance is the work up to which a batch takes lanes that are not urgent.
 type allowance struct {
 	// agedBytes applies to the lanes that have waited for pacedWaitMax, and bytes to the others.
@@ -123,19 +127,22 @@ func (p *pacer) refillAllowance(now time.Time, isCatchingUp bool) allowance {
 		}
 		return allowance{roomBytes, roomBytes}
 	}
-	p.allowanceBytes = min(p.allowanceBytes+p.bytesPerSecond*now.Sub(p.refillTime).Seconds(), 2*p.bytesPerSecond*pacedBatchInterval.Seconds())
+	sendRate := p.getSendRateMax()
+	p.allowanceBytes = min(p.allowanceBytes+sendRate*now.Sub(p.refillTime).Seconds(), 2*sendRate*pacedBatchInterval.Seconds())
 	p.refillTime = now
 	roomBytes := p.computeWindowRoom(p.bytesPerSecond)
 	return allowance{bytes: min(int(p.allowanceBytes), roomBytes), agedBytes: roomBytes}
 }
 
-// computeWindowRoom returns the bytes that may still be sent to a ledger which answers bytesPerSecond.
+// computeWindowRoom returns the bytes that may still be sent to a ledger which answers bytesPerSecond. The minimum window does not
+// depend on the baseline: a ledger may be too slow for it, and the baseline then includes the node's own queue.
 func (p *pacer) computeWindowRoom(bytesPerSecond float64) int {
 	windowDuration := severeDelayRatio * p.delayTarget
+	windowBytesMin := (p.urgentRate + pacedBytesPerSecondMin) * (windowDuration + routeRoundTripMax).Seconds()
 	if baseline := p.getBaseline(); baseline != noBaseline {
 		windowDuration += baseline
 	}
-	return int(max(bytesPerSecond, pacedBytesPerSecondMin)*windowDuration.Seconds()) - p.inFlightBytes
+	return int(max(bytesPerSecond*windowDuration.Seconds(), windowBytesMin)) - p.inFlightBytes
 }
 
 // isLedgerOverdue reports whether the last answer, or the next, has the delay of an onset.
@@ -154,7 +161,7 @@ func (p *pacer) computeDelay(roundTrip time.Duration) time.Duration {
 
 func (p *pacer) recordBatch(sent *batch) {
 	p.sentBytes, p.inFlightBytes = p.sentBytes+sent.workBytes, p.inFlightBytes+sent.workBytes
-	p.allowanceBytes = max(p.allowanceBytes-float64(sent.workBytes), -p.bytesPerSecond*p.period.Seconds())
+	p.allowanceBytes = max(p.allowanceBytes-float64(sent.workBytes), -p.getSendRateMax()*p.period.Seconds())
 	if len(p.sendTimes) < sendTimesMax {
 		p.sendTimes = append(p.sendTimes, sent.sendTime)
 	}
@@ -206,10 +213,7 @@ func (p *pacer) followLongerRoute(ended periodRoundTrips) {
 	if !p.isLimiting() { // Otherwise the baseline would follow a queue that grows slowly, and no limit would start.
 		delayMin *= onsetDelayRatio
 	}
-	// The minimum limit may exceed the ledger's capacity. The window then keeps the queue steady, and each higher baseline would widen it.
-	isAtMinimum := p.isLimiting() && p.bytesPerSecond <= p.urgentRate+pacedBytesPerSecondMin
-	p.hasRaisedBaseline = p.hasRaisedBaseline && p.isLimiting()
-	if (isAtMinimum && p.hasRaisedBaseline) || p.computeDelay(ended.median) <= delayMin {
+	if p.computeDelay(ended.median) <= delayMin {
 		p.delayedPeriods = nil
 		return
 	}
@@ -219,7 +223,7 @@ func (p *pacer) followLongerRoute(ended periodRoundTrips) {
 		least, medianMin, medianMax = min(least, delayed.least), min(medianMin, delayed.median), max(medianMax, delayed.median)
 	}
 	if len(p.delayedPeriods) == steadyPeriodCount && medianMax-medianMin <= p.delayTarget/2 {
-		p.baselines, p.hasRaisedBaseline = [2]time.Duration{least, least}, true
+		p.baselines = [2]time.Duration{least, least}
 	}
 }
 
@@ -248,8 +252,7 @@ func (p *pacer) updateLimit(delayRatio, sendRate float64, elapsedPeriodCount int
 			p.bytesPerSecond, p.congestionScore = decreaseFactorMin*p.answerRate, 1
 		}
 	case delayRatio > 1:
-		decreased := min(p.bytesPerSecond, answerRateMargin*p.answerRate) * (1 - decreaseGain*(delayRatio-1))
-		p.bytesPerSecond = max(decreased, decreaseFactorMin*p.answerRate)
+		p.bytesPerSecond = min(p.bytesPerSecond, answerRateMargin*p.answerRate) * (1 - decreaseGain*(delayRatio-1))
 		p.congestionScore = min(p.congestionScore+congestionScoreStep, congestionScoreMax)
 	default:
 		p.probeRatio = (1 - delayRatio) / float64(p.congestionScore)
@@ -258,7 +261,7 @@ func (p *pacer) updateLimit(delayRatio, sendRate float64, elapsedPeriodCount int
 			p.congestionScore = max(0, p.congestionScore-elapsedPeriodCount)
 		}
 	}
-	p.bytesPerSecond = max(p.bytesPerSecond, p.urgentRate+pacedBytesPerSecondMin)
+	p.bytesPerSecond = max(p.bytesPerSecond, decreaseFactorMin*p.answerRate)
 }
 
 // computeOrderLimit returns the bytes of orders that the node should admit in a second while queuedBytes wait, or infinity.
@@ -266,6 +269,6 @@ func (p *pacer) computeOrderLimit(queuedBytes int) float64 {
 	if !p.isLimiting() {
 		return math.Inf(1)
 	}
-	missingBytes := p.bytesPerSecond*pacedQueueDuration.Seconds() - float64(queuedBytes)
-	return max(0, p.bytesPerSecond*(1+p.probeRatio)-p.urgentRate+missingBytes/queueDrainDuration.Seconds())
+	missingBytes := p.getSendRateMax()*pacedQueueDuration.Seconds() - float64(queuedBytes)
+	return max(0, p.getSendRateMax()*(1+p.probeRatio)-p.urgentRate+missingBytes/queueDrainDuration.Seconds())
 }

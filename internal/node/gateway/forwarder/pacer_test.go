@@ -24,7 +24,9 @@ type pacedLoad struct {
 	inputDelay              time.Duration
 	orderCount, cancelCount int
 	creditBytes             float64
-	pendingCancels          map[Receipt]time.Time
+	// admittedBytesPerSecondMin is what the load admits under any limit.
+	admittedBytesPerSecondMin float64
+	pendingCancels            map[Receipt]time.Time
 	// These describe the last call of offerOrders.
 	cancelDelayMax              time.Duration
 	admittedCount, limitedCount int
@@ -47,7 +49,7 @@ func (l *pacedLoad) offerOrders(duration time.Duration) {
 		if !math.IsInf(limit, 1) {
 			l.limitedCount++
 		}
-		if l.creditBytes = min(l.creditBytes+limit*offerInterval.Seconds(), ledger.DataBytesMax); l.creditBytes > 0 {
+		if l.creditBytes = min(l.creditBytes+max(limit, l.admittedBytesPerSecondMin)*offerInterval.Seconds(), ledger.DataBytesMax); l.creditBytes > 0 {
 			receipt := l.submitOne(l.signOperations(l.orderCount%orderSenderCount, uint64(l.orderCount/orderSenderCount), newFiller(ledger.DataBytesMax)))
 			l.creditBytes -= float64(receipt.GetTransaction().WorkBytes)
 			l.orderCount, l.admittedCount = l.orderCount+1, l.admittedCount+1
@@ -150,16 +152,18 @@ func TestLongerRouteEndsItsLimit(t *testing.T) {
 	}
 }
 
-func TestSteadyDelayRaisesTheBaselineOnceAtTheMinimumLimit(t *testing.T) {
-	for bytesPerSecond, expectedBaseline := range map[float64]time.Duration{pacedBytesPerSecondMin: time.Second, 2 * pacedBytesPerSecondMin: 2 * time.Second} {
-		limited := pacer{delayTarget: roundTrip / 4, baselines: [2]time.Duration{roundTrip, roundTrip}, congestionScore: 1, bytesPerSecond: bytesPerSecond}
-		for _, delayedRoundTrip := range []time.Duration{time.Second, 2 * time.Second} {
-			for range steadyPeriodCount {
-				limited.followLongerRoute(periodRoundTrips{least: delayedRoundTrip, median: delayedRoundTrip})
-			}
+// The route stays the same, while the ledger slows until it carries less than pacedBytesPerSecondMin, and less than the node admits.
+func TestOwnQueueAtTheLedgerStaysShortBelowTheMinimumRate(t *testing.T) {
+	runWithPacedLoad(t, func(l *pacedLoad) {
+		l.admittedBytesPerSecondMin = 32_000
+		for _, offerCount := range []time.Duration{4, 8, 16, 24} {
+			l.useLedger(func() { l.serviceTime = offerCount * offerInterval })
+			l.offerOrders(5 * time.Second)
 		}
-		require.Equal(t, expectedBaseline, limited.getBaseline())
-	}
+		if l.offerOrders(time.Minute); l.cancelDelayMax > time.Second {
+			l.t.Errorf("a cancel took %s, expected at most 1s", l.cancelDelayMax)
+		}
+	})
 }
 
 func TestLimitEndsAlthoughRoundTripsStayAboveTheirLeast(t *testing.T) {
