@@ -92,7 +92,8 @@ func (t *Trader) GetHeaderVersion(ctx context.Context) (uint8, error) {
 }
 
 // GetBlockIntervalMs returns the block interval of the newest signed header. Before header version 2, it is a node's statement.
-func (t *Trader) GetBlockIntervalMs(ctx context.Context) (uint64, error) {
+// The second parameter has no effect. The market maker example of 0.5.0 passes it.
+func (t *Trader) GetBlockIntervalMs(ctx context.Context, _ bool) (uint64, error) {
 	head, err := t.readCurrentHead(ctx)
 	if err == nil && head.IntervalMs == 0 {
 		return t.network.BlockIntervalMs, nil

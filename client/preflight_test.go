@@ -125,7 +125,7 @@ func TestConfirmedBlockIntervalReportsAHalt(t *testing.T) {
 			}
 			return resource
 		}
-		if _, err := f.GetBlockIntervalMs(t.Context()); err == nil || !strings.Contains(err.Error(), "is halted") {
+		if _, err := f.GetBlockIntervalMs(t.Context(), false); err == nil || !strings.Contains(err.Error(), "is halted") {
 			t.Errorf("the error is %v, expected a report of the halt", err)
 		}
 	})

@@ -31,7 +31,7 @@ func newMaker(trader *client.Trader, settings strategy, logger *slog.Logger) (*m
 
 // quoteUntilDone quotes until ctx ends, and then cancels the account's orders in the market.
 func (m *maker) quoteUntilDone(ctx context.Context) error {
-	intervalMs, err := m.trader.GetBlockIntervalMs(ctx)
+	intervalMs, err := m.trader.GetBlockIntervalMs(ctx, false)
 	if err != nil {
 		return err
 	}
