@@ -6,6 +6,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kaldera-market/kaldera/internal/core/event"
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -69,50 +70,61 @@ func TestLargeBetterBidDisplacesNearBidsAtTheEndOfItsBlock(t *testing.T) {
 	}
 }
 
+// drawLargeBidOperations returns one or two operations in market, most of which bid 9% to 24% of a limit of 8 COIN.
+func drawLargeBidOperations(t *rapid.T, network *testNetwork, market protocol.MarketID, firstQuoteID uint64) []protocol.Operation {
+	computePrice := func(percent uint64) uint64 { return network.genesis.Markets[market].InitialPrice * percent / 100 }
+	id, price := rapid.Uint64Max(1).Draw(t, "id"), computePrice(drawFrom[uint64](t, "price percent", 113, 130, 102, 75))
+	bid := protocol.PlaceOrder{ID: id, Market: market, Price: price, Quantity: rapid.Uint64Range(700, 1_950).Draw(t, "amount") * unit / price}
+	stop, repriced, reduced, ask := bid, bid, protocol.PlaceOrder{ID: id, Market: market, Quantity: bid.Quantity / 4}, bid
+	stop.Type, stop.TriggerPrice, repriced.Price = protocol.StopOrder, computePrice(110), computePrice(105)
+	ask.Side, ask.Price, ask.Quantity = protocol.Sell, computePrice(113), bid.Quantity/2
+	bid.ExpiryHeight = drawFrom(t, "expiry height", 0, 0, network.Height()+1, network.Height()+2)
+	bid.Deadline = drawFrom(t, "deadline", protocol.Deadline{}, protocol.Deadline{}, protocol.NewDeadline(network.NextTimestampMs(), 5_000))
+	ladder := protocol.ReplaceLadder{Market: market, FirstID: firstQuoteID, Bids: []protocol.Quote{
+		{Price: price, Quantity: bid.Quantity}, {Price: computePrice(70), Quantity: 20}, {Price: computePrice(60), Quantity: 20},
+	}}
+	return append([]protocol.Operation{drawFrom[protocol.Operation](t, "operation", bid, bid, bid, protocol.CancelOrder{ID: id}, ask, stop, ladder)},
+		drawFrom(t, "amendments", nil, nil, []protocol.Operation{protocol.ReplaceOrder{ID: id, Order: repriced}},
+			[]protocol.Operation{protocol.ReplaceOrder{ID: id, Order: reduced, Keeps: protocol.KeepReductionTerms}})...)
+}
+
 // The operations of TestStateMachineAgreesWithTheReference rarely leave near bids at 75% to 90% of the limit, which is 8 COIN here.
 func TestProvisionalBidsAgreeWithTheReference(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		const traderCount = 8
+		const traderCount = 10
 		genesis := setCollateral(newFundedGenesis(traderCount, newNumberedAddress), 2*unit)
+		if rapid.Bool().Draw(t, "has a listed market") { // Its reserved share exceeds a tenth of the limit.
+			convertASHToListed(genesis, protocol.AmountMax, 100)
+			genesis.Markets[replaytest.ASHCoin].LimitBasisPoints = 4_900
+		}
 		network, model := newTestNetwork(t, genesis), newReference(genesis)
 		var transactions []ledger.IncludedTransaction
 		rejectionCount := 0
-		addOperation := func(trader int, operation protocol.Operation) {
-			if !model.applyOperation(newNumberedAddress(trader), operation) {
-				rejectionCount++
+		addOperations := func(trader int, operations ...protocol.Operation) {
+			for _, operation := range operations {
+				if !model.applyOperation(newNumberedAddress(trader), operation) {
+					rejectionCount++
+				}
+				transactions = append(transactions, network.NewOperations(newNumberedAddress(trader), operation))
 			}
-			transactions = append(transactions, network.NewOperations(newNumberedAddress(trader), operation))
 		}
-		for blockIndex := range 3 {
+		for blockIndex := range 4 {
 			transactions, rejectionCount = nil, 0
 			model.beginBlock(network.NextTimestampMs())
 			for index := range rapid.IntRange(15, 18).Draw(t, "operation count") {
-				trader, id := rapid.IntRange(4, traderCount-1).Draw(t, "trader"), rapid.Uint64Max(1).Draw(t, "id")
-				bid := protocol.PlaceOrder{
-					ID: id, Price: drawFrom[uint64](t, "price", 4_500, 5_200, 4_100, 3_000), Quantity: rapid.Uint64Range(150, 380).Draw(t, "quantity"),
-					ExpiryHeight: drawFrom(t, "expiry height", 0, 0, network.Height()+1),
-					Deadline:     drawFrom(t, "deadline", protocol.Deadline{}, protocol.Deadline{}, protocol.NewDeadline(network.NextTimestampMs(), 5_000)),
-				}
-				if blockIndex == 0 {
-					addOperation(index%4, protocol.PlaceOrder{ID: uint64(index), Price: 4_000, Quantity: 100})
-				} else if index < 8 {
-					replacement := protocol.ReplaceOrder{ID: id, Order: bid}
-					replacement.Order.Price = drawFrom[uint64](t, "replacing price", 4_200, 5_200)
-					reduction := protocol.ReplaceOrder{ID: id, Keeps: protocol.KeepReductionTerms, Order: protocol.PlaceOrder{ID: id, Quantity: 20}}
-					ladder := protocol.ReplaceLadder{FirstID: 100 * uint64(18*blockIndex+index), Bids: []protocol.Quote{{Price: bid.Price, Quantity: bid.Quantity}, {Price: 2_900, Quantity: 10}}}
-					stop := protocol.PlaceOrder{ID: id, Type: protocol.StopOrder, Price: bid.Price, Quantity: bid.Quantity, Stop: protocol.Stop{TriggerPrice: 4_400}}
-					addOperation(trader, drawFrom[protocol.Operation](t, "operation", bid, bid, bid, protocol.CancelOrder{ID: id}, newAsk(id, 4_500, 120), ladder, stop))
-					if operation := drawFrom[protocol.Operation](t, "amendment", nil, nil, replacement, reduction); operation != nil {
-						addOperation(trader, operation)
-					}
+				market := drawFrom(t, "market", replaytest.KALCoin, replaytest.KALCoin, replaytest.KALCoin, replaytest.ASHCoin, replaytest.ORECoin)
+				if price := genesis.Markets[market].InitialPrice; blockIndex == 0 {
+					addOperations(index%4, protocol.PlaceOrder{ID: uint64(index), Market: market, Price: price, Quantity: 400 * unit / price})
+				} else if index < 10 {
+					addOperations(rapid.IntRange(4, traderCount-1).Draw(t, "trader"), drawLargeBidOperations(t, network, market, uint64(100*blockIndex+3*index))...)
 				}
 			}
 			events := network.applyBlock(transactions...)
 			model.endBlock(events.Exposure.Prices)
 			compareWithReference(t, network.chain.State(), events, &model)
-			if len(events.Rejections) != rejectionCount {
-				t.Fatalf("rejections are %v, expected %d", events.Rejections, rejectionCount)
+			if evictedCount := countClosed(events, protocol.ReasonEvicted); len(events.Rejections) != rejectionCount || evictedCount > 0 {
+				t.Fatalf("rejections are %v and %d bids were evicted, expected %d and 0", events.Rejections, evictedCount, rejectionCount)
 			}
 		}
 	})

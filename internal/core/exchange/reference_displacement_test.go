@@ -120,7 +120,7 @@ func (r *reference) displaceBids(bid exchange.Order, mode displacementMode) bool
 			}
 		}
 	}
-	placedAmount := amounts[bid.Market] - min(amounts[bid.Market], r.cohorts[1].amounts[bid.Market])
+	placedAmount := amounts[bid.Market]/unit - min(amounts[bid.Market]/unit, r.cohorts[1].amounts[bid.Market])
 	getShare := func(market protocol.MarketID) uint64 { return r.computeShare(market, r.getCollateral(), 2) }
 	share := getShare(bid.Market)
 	takesDistant := !r.isDistant(bid) || getValue(bid.Market, 0) < share
