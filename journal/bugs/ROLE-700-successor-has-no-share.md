@@ -13,4 +13,6 @@ Thieves who sent kept every transfer slot, so a withdrawal was unpaid after 120 
 
 **A mistake in the first version:** Thieves who marked their account as closed could also take the claimant's blocks, through the rule for an exchange without priority. That rule now rests while a claimant is sending.
 
-**Tests:** The two files `claimants_test.go`. The scripts of CORE-304 and CORE-305 pass unchanged, as do both cases of OPS-302.
+**Partly undone:** A claimant's say in a resume lost final blocks ([SHARE-701](SHARE-701-spare-key-confirms-a-backup.md)), so it now needs silent thieves. The fix also caused [SHARE-700](SHARE-700-older-claimant-stops-the-start.md).
+
+**Tests:** The two files `claimants_test.go`. The script of CORE-304 passes unchanged, as do both cases of OPS-302.

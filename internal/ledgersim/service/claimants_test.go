@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/util/require"
@@ -47,26 +48,25 @@ func TestClaimantSharesThePriorityUnlessAWitnessIsNamed(t *testing.T) {
 	}
 }
 
-func TestClaimantConfirmsAResumeOnlyIfTheHeadIsRecentOrCustodyWasIdle(t *testing.T) {
+func TestClaimantConfirmsAResumeOnlyIfCustodyWasIdle(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		hasCustodySent bool
+		idleBlockCount int
 		outage         time.Duration
 		reporterCount  int
 		isResumed      bool
 	}{
-		"a power loss while thieves send":      {true, time.Minute, 2, true},
-		"a long outage after silent thieves":   {false, 2 * time.Hour, 2, true},
-		"an old backup of a running exchange":  {true, 2 * time.Hour, 2, false},
-		"less than the threshold of claimants": {false, time.Minute, 1, false},
+		"a recent backup of a running exchange": {38, time.Minute, 2, false},
+		"a power loss after silent thieves":     {41, time.Minute, 2, true},
+		"an old backup from a short outage":     {1198, 2 * time.Hour, 2, false},
+		"a long outage after silent thieves":    {1201, 2 * time.Hour, 2, true},
+		"less than the threshold of claimants":  {41, time.Minute, 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				l := startSignedLedger(t)
-				signers := l.handOverSpare()
-				if testCase.hasCustodySent {
-					l.sendAsCustody()
-				}
-				time.Sleep(3 * l.config.BlockInterval)
+				l.sendAsCustody()
+				signers := l.handOverSpare() // The holder of a spare key can choose the time just before a backup.
+				time.Sleep(time.Duration(testCase.idleBlockCount-1) * l.config.BlockInterval)
 				heads := l.fetchHeads()
 				l.rebootMachine()
 				time.Sleep(testCase.outage)
@@ -79,6 +79,30 @@ func TestClaimantConfirmsAResumeOnlyIfTheHeadIsRecentOrCustodyWasIdle(t *testing
 			})
 		})
 	}
+}
+
+func TestLedgerResumesIfAClaimantIsOlderThanCustodysAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thirdKey := ledger.NewPrivateKey(ledger.Seed{0xEF})
+		l := startSignedLedger(t, ledgersim.GenesisAccount{Address: thirdKey.Address(), Balances: []uint64{0}, IsPriority: true})
+		l.handOverSpare()
+		closed := ledgertest.NewAuthority(2, l.keys...)
+		for index := range closed.Keys {
+			closed.Keys[index].Owner = closed.Keys[index].Key.Address()
+		}
+		closed.RefusesTransfers = true
+		closing := append(ledgertest.NewTransfers(1, ledger.Address{0xAA}, ledgertest.InitialBalance), ledger.Operation{Authority: closed})
+		l.executeTransactions(l.signAsAccount(l.keys[0].Address(), closing, l.keys...))
+		signers := []*ledger.PrivateKey{ledgertest.NewKey(20), ledgertest.NewKey(21)}
+		l.executeTransactions(l.signAsAccount(thirdKey.Address(), []ledger.Operation{{Authority: ledgertest.NewAuthority(2, signers...)}}, thirdKey))
+		require.Equal(t, thirdKey.Address(), l.fetchCustody())
+		heads := l.fetchHeads()
+		l.rebootMachine()
+		l.startProducer()
+		require.Equal(t, http.StatusOK, l.postJSON(ledgerapi.ReportsPath, l.signReport(heads, signers...)))
+		time.Sleep(resumeDuration)
+		l.expectEpoch(1)
+	})
 }
 
 func TestClaimantCannotOverruleAnObjection(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 // runs sends a checkpoint every 30 s by default.
 const defaultSuccessionDelayMs = 24 * 60 * 60 * 1000
 
-// claimantHeadAgeMax is the oldest head that a claimant's signers can confirm in place of those of a custody that was sending.
-const claimantHeadAgeMax = time.Hour
+// recentHeadAgeMax bounds the loss if a claimant confirms a backup from a short outage of custody's signers.
+const recentHeadAgeMax = time.Hour
 
 // custodyCandidate is a priority account with an explicit authority.
 type custodyCandidate struct {
@@ -118,21 +118,26 @@ func (r *replica) listCustodyCandidates() []ledger.Address {
 }
 
 // loadConfirmingAccounts returns the accounts whose signers can confirm head, which is the stored one or follows it.
-// A claimant may belong to a spare key, so it cannot confirm an old backup of a running exchange.
-func (r *replica) loadConfirmingAccounts(head *ledger.Header) (custody *ledger.Account, confirming []ledger.Account, err error) {
+// A claimant may belong to a spare key, which must not confirm any backup of a running exchange. So it counts only if custody was idle.
+func (r *replica) loadConfirmingAccounts(head *ledger.Header) (custody *ledger.Account, confirming []ledger.Account, _ error) {
 	custody, claimants, err := r.loadSuccessionAt(r.feed.GetTip().GetHead().Height)
-	isRecent := time.Since(time.UnixMilli(int64(head.TimestampMs))).Abs() < claimantHeadAgeMax
-	for _, claimant := range claimants {
-		idleBlockCount := min(r.genesis.Profile.CountBlocks(uint64(claimantHeadAgeMax.Milliseconds())), custody.Height-claimant.handoverHeight)
-		earlier, err := r.directory.Chain.LoadAccountAt(custody.Address, custody.Height-idleBlockCount)
-		if err != nil {
-			return nil, nil, err
-		}
-		if isRecent || earlier.Sequences == custody.Sequences {
-			confirming = append(confirming, claimant.Account)
-		}
+	if len(claimants) == 0 {
+		return custody, nil, err
 	}
-	return custody, confirming, err
+	idleMs := uint64(ledger.HourMs)
+	if time.Since(time.UnixMilli(int64(head.TimestampMs))).Abs() < recentHeadAgeMax {
+		idleMs = ledgersim.CustodyIdleMsMax
+	}
+	earlier, err := r.directory.Chain.LoadAccountAt(custody.Address, custody.Height-min(r.genesis.Profile.CountBlocks(idleMs), custody.Height))
+	if errors.Is(err, store.ErrNotFound) { // Custody has sent its handover since.
+		return custody, nil, nil
+	} else if err != nil || earlier.Sequences != custody.Sequences {
+		return custody, nil, err
+	}
+	for _, claimant := range claimants {
+		confirming = append(confirming, claimant.Account)
+	}
+	return custody, confirming, nil
 }
 
 // loadPriorityAddresses returns the accounts that have priority at the stored head. Before a launch, custody is the first candidate, if any.

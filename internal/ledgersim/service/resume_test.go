@@ -36,7 +36,7 @@ type signedLedger struct {
 	stop func() error
 }
 
-func startSignedLedger(t *testing.T) *signedLedger {
+func startSignedLedger(t *testing.T, additionalAccounts ...ledgersim.GenesisAccount) *signedLedger {
 	genesis, keys := ledgertest.NewGenesis(3)
 	l := &signedLedger{
 		t: t, directory: t.TempDir(), config: service.Config{BlockInterval: time.Second, WatermarkDirectory: t.TempDir()},
@@ -46,6 +46,7 @@ func startSignedLedger(t *testing.T) *signedLedger {
 	genesis.Accounts = append(genesis.Accounts, ledgersim.GenesisAccount{
 		Address: l.spareKey.Address(), Balances: []uint64{ledgertest.InitialBalance}, IsPriority: true,
 	})
+	genesis.Accounts = append(genesis.Accounts, additionalAccounts...)
 	options := service.InitOptions{ProducerKey: ledgertest.NewProducerKey(), WatermarkDirectory: l.config.WatermarkDirectory}
 	require.NoError(t, service.Init(l.directory, genesis, options))
 	l.startProducer()

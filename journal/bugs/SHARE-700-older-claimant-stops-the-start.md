@@ -1,0 +1,7 @@
+# SHARE-700: an older claimant kept the ledger from starting
+
+- **Found by:** a model that tested the fix of [ROLE-700](ROLE-700-successor-has-no-share.md), which caused it. No release has it.
+- **How it showed:** A spare key was handed over, the exchange closed, and a successor launched on a third priority address. After a power loss in the next hour of blocks, `ledger run` exited with `not found`, also after `ledger recover --without-nodes` (L10).
+- **Cause:** To decide whether custody was idle, the replica read its record at the claimant's handover, when that account had no authority yet.
+- **Fix:** A custody that got its authority within the period was not idle.
+- **Test:** `TestLedgerResumesIfAClaimantIsOlderThanCustodysAuthority`.
