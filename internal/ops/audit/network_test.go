@@ -225,3 +225,14 @@ func TestNodeWithFinalBlocksThatTheLedgerLacksIsListed(t *testing.T) {
 	expected := map[string]string{nodeURL: "its final height 50 exceeds the ledger's height 4"}
 	require.Equal(t, expected, report.Evidence.P5.UnavailableNodes)
 }
+
+func TestNetworkAuditFindsTheForkThatARestoredLedgerOmits(t *testing.T) {
+	run := require.Value(startNetworkAudit(t.Context(), Network{LedgerURL: startTestNetwork(t, true).server.URL}))
+	require.NoError(t, run.fetchConditions(t.Context()))
+	require.NoError(t, run.openAuditor(t.Context()))
+	require.NoError(t, run.replayFinalBlocks(t.Context()))
+	require.Equal(t, 0, len(run.auditor.listOmittedForks(run.Conditions)))
+	listed := run.Conditions.Forks[0]
+	run.Conditions.Forks = nil
+	require.Equal(t, []ledgerapi.Fork{{FirstHeight: listed.FirstHeight, TipHeight: listed.TipHeight}}, run.auditor.listOmittedForks(run.Conditions))
+}
