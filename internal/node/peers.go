@@ -104,24 +104,5 @@ func (r *stepRunner) createTransport(serveStream func(ledger.PublicKey, net.Conn
 		HandleConnectionChange: r.handleConnectionChange,
 		HandleMessage:          r.handlePeerMessage,
 		HandleStream:           serveStream,
-		Push: &peer.PushConfig{
-			ShouldSend: r.shouldPushBlocks, Send: r.ledger.PushBlocks,
-			ShouldReceive: r.follower.AcceptsPushedBlocks, Receive: r.follower.ReceivePushedBlocks,
-		},
 	})
-}
-
-// shouldPushBlocks reports whether this node reaches the ledger but under a third of the elected keys, of which recipient is one.
-// Otherwise a connected signer passes the blocks on, and a faulty one must not be able to request the chain by refusing a dial.
-func (r *stepRunner) shouldPushBlocks(recipient ledger.PublicKey) bool {
-	if r.genesis.ChainID.IsEVM() || r.follower.IsLedgerUnreachable() {
-		return false
-	}
-	electedKeys, connectedCount := r.getDeliveryView().Sources, 0
-	for key := range electedKeys {
-		if r.transport.GetProtocolVersion(key) != 0 {
-			connectedCount++
-		}
-	}
-	return electedKeys[recipient] != nil && 3*connectedCount < len(electedKeys)
 }

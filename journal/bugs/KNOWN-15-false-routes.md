@@ -10,10 +10,10 @@
 
 The entry's other sentences:
 
-- **An operator whose key and endpoint are both in a missing block.** `known15_unknown_operator.py` shows it: three signers stayed at height 2 of 44,
+- **Open: an operator whose key and endpoint are both in a missing block.** `known15_unknown_operator.py` shows it: three signers stayed at height 2 of 44,
   beside the only node with a ledger connection. That node dials them, and they refuse its key. They cannot tell it from a stranger. Even the signed block with
   the registration proves nothing, because the ledger also includes operations that the exchange rejects, and only a replay decides. So a peer link
-  would have to admit strangers, which N13 forbids. See the attempt and the fix below.
+  would have to admit strangers, which N13 forbids. See the attempt below.
 - **An unelected peer picks the sequence number of a post** (read, not run). It gets only a post of the node's current signatures. If it submits that, the
   signatures are on the ledger. If that takes the number of the node's next attempt, the node queries again and repeats its post. The transaction expires after 10 blocks.
 - **Faulty peers use up the shared relay budget.** A tester's run paid 9 of 9 batches in 1 block. Each peer also has a reserve; see [NODE-9](NODE-9-relay-uses-signer-quota.md).
@@ -37,23 +37,15 @@ whose owner is new as well, and it would admit a key whose registration was reje
 By reading, the fixes of NODE-82 do not make the channel safe. An emptied node now discards abandoned blocks by itself, but only until it first becomes live.
 A signer that was down during the loss, and returns without a ledger link, would still take them from a stranger and halt later. The prototype was not rebuilt.
 
-## Fix: pushed blocks below a current head
+`known15_unknown_operator.py --one-link` holds the best bound: as soon as one of the three signers reaches the ledger, all catch up and pay.
 
-The attempt asked what a block proves by itself. But an abandoned branch never grows. So a push now starts with a signed head, which must be dated after the recipient's start and within 30 s of its clock,
-and be in no epoch below the recipient's or `epoch_min`. Headers link that head to the recipient's final block, and only the final blocks with those hashes are taken. The ledger served that chain seconds ago.
-In one run of `known15_unknown_operator.py`, the signers reached height 24 of 24 and paid. The attempt's second case was not rerun on real processes; the tests below cover its parts.
+## Failed attempt: pushed blocks below a current head
 
-| Hazard | Guard |
-|---|---|
-| A stranger becomes a peer (N13) | A push has its own protocol name, and reaches only the store of blocks. |
-| Pushed blocks pass for a working stream, so the node stops routing through its peers | They change neither the stream's height nor the endpoint's. |
-| A faulty signer refuses dials to make others upload the chain | A node pushes only while it reaches under a third of the elected keys. |
-| Strangers use memory | One push at a time, for 2 minutes, and only while no endpoint answers: 32 MiB of hashes and one block. |
+The second attempt assumed that an abandoned branch never grows. A push started with a signed head, dated after the recipient's start and within 30 s of its clock, and in no epoch below the recipient's
+or `epoch_min`. Headers linked that head to the recipient's final block. A node took one push at a time, from any key, while no ledger endpoint answered. `known15_unknown_operator.py` passed.
 
-- **Cost:** The peer port of a node without a ledger link completes a handshake with any key. A node that is not registered yet sends one more hello for each refused dial.
-  By reading, a stranger can still supply a branch that was dated in the future and abandoned, in the minute of its date and without `epoch_min`. One that has a leaked, retired producer key can supply
-  a forged branch to a node that also missed the handover. That node halts once it sees the ledger. Before, both needed a registered key (NODE-82).
-- **Open:** A stranger can hold the one push, and any fixed number of them. A clock that is wrong by 30 s, a gap of over 1,048,576 blocks or a recipient of 699c950e also leaves the old outage.
-  It ends as soon as one of the signers reaches the ledger, which `known15_unknown_operator.py --one-link` shows.
-- **Tests:** `TestPushDeliversTheFinalBlocksBelowACurrentHead`, `TestPushDeliversNoBlockThatMayBeAbandoned`, `TestPushIsAcceptedOnlyWhileNoEndpointAnswers` and
-  `TestRefusedKeyPushesOnlyWhileBothSidesAgreeAndBecomesNoPeer`. `TestSilentPushIsExpectedToExcludeOthersUntilItsTimeout` is the expected failure.
+The assumption is false: whoever has a producer key that the recipient still accepts can sign a head with any date. An unregistered node then halted a signer with a retired key
+([PUSH-700](PUSH-700-unregistered-node-halts-signer.md)), so commit 08062e7b was reverted. A stranger could also occupy the one push, and so keep the old outage.
+
+No check of the pushed blocks closes that, because the recipient lacks the very block that retires the key. A third attempt needs evidence from keys that the recipient already trusts,
+such as the owner's signature on the new key. That would not cover an operator whose owner is new as well.

@@ -34,10 +34,6 @@ func (i *Injector) NewPeerNetwork(key *ledger.PrivateKey, config peer.Config) (p
 		}
 		handleStream(requester, stream)
 	}
-	if push := config.Push; push != nil { // A blocked peer is refused like an unknown key, and must not push blocks instead.
-		shouldReceive := push.ShouldReceive
-		push.ShouldReceive = func() bool { return len(i.settings.Load().BlockedPeers) == 0 && shouldReceive() }
-	}
 	transport, err := peer.NewTransport(key, config)
 	if err != nil {
 		return nil, err

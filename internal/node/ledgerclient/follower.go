@@ -72,8 +72,6 @@ type Follower struct {
 	// publishedHeights is a copy of GetHeights that is read without the mutex.
 	publishedHeights atomic.Pointer[delivery.Heights]
 	frameProgress    ledgerhttp.FrameProgress
-	// isReceivingPush is set during ReceivePushedBlocks.
-	isReceivingPush atomic.Bool
 	// The signals wake the goroutines of consumeBlocks, offerUpdate, runFetches and forwardReports.
 	blockSignal, heightSignal, fetchSignal, reportSignal wait.Signal
 

@@ -67,9 +67,6 @@ func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, err
 	if claimed, err := parseHint(hello.ServerName); err == nil && local.key.Compare(claimed.key) < 0 && t.hasDialed(claimed) {
 		return nil, errReplaced
 	}
-	if push := t.config.Push; push != nil && slices.Contains(hello.SupportedProtos, local.pushProtocol) && push.ShouldReceive() {
-		return local.newTLSConfig(func(ledger.PublicKey) bool { return true }, local.pushProtocol), nil
-	}
 	return local.newTLSConfig(t.isPeer, slices.Concat(local.messageProtocols, []string{local.streamProtocol})...), nil
 }
 
@@ -90,16 +87,13 @@ func (t *Transport) hasDialed(remote identity) bool {
 }
 
 func (t *Transport) serveInbound(ctx context.Context, socket *tls.Conn, remote identity) {
-	switch local := t.credentials.Load(); socket.ConnectionState().NegotiatedProtocol {
-	case local.streamProtocol:
+	if socket.ConnectionState().NegotiatedProtocol == t.credentials.Load().streamProtocol {
 		t.serveStream(ctx, socket, remote.key)
-	case local.pushProtocol:
-		t.receivePush(ctx, socket)
-	default:
-		inbound := t.newConnection(ctx, socket, remote, false)
-		inbound.enqueueKeepAlive() // dialPeer waits for it.
-		t.adoptConnection(inbound)
+		return
 	}
+	inbound := t.newConnection(ctx, socket, remote, false)
+	inbound.enqueueKeepAlive() // dialPeer waits for it.
+	t.adoptConnection(inbound)
 }
 
 // serveStream serves neither a successor nor a removed key. HandleStream limits each key, and an operator can create any number of those.

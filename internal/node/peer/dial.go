@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"time"
 
@@ -36,11 +35,7 @@ func (t *Transport) startDials(ctx context.Context) {
 		peer.isDialing, peer.nextDial = true, now.Add(peer.backoff)
 		endpoint := peer.endpoint
 		t.goroutines.Go(func() {
-			err := t.dialPeer(ctx, peer, key, endpoint)
-			if push := t.config.Push; push != nil && isRefusal(err) && push.ShouldSend(key) {
-				err = errors.Join(err, t.sendPush(ctx, key, endpoint))
-			}
-			if err != nil {
+			if err := t.dialPeer(ctx, peer, key, endpoint); err != nil {
 				t.config.Logger.Debug("dial failed", "peer", key, "endpoint", endpoint, "error", err)
 			}
 			t.mutex.Lock()

@@ -8,8 +8,6 @@
 // so that the node sends its current state again. Send therefore never has to wait: a peer that
 // stops reading overflows its own queue and loses only its own connection.
 //
-// A node that is refused can push the blocks that register its key; see PushConfig.
-//
 // Bulk transfers use streams, which are separate connections, so a snapshot never queues ahead of a
 // signature. journal/peer-transport.md has the measurements behind these choices.
 package peer

@@ -32,7 +32,6 @@ const (
 	messageProtocolVersionMin = 5
 	messageProtocolVersionMax = RegionalShardProtocolVersion
 	streamProtocolVersion     = 1
-	pushProtocolVersion       = 1
 )
 
 // identity is what a TLS handshake proves about the other side.
@@ -57,10 +56,9 @@ func parseHint(hint string) (claimed identity, err error) {
 type credentials struct {
 	identity
 	certificate tls.Certificate
-	// messageProtocols, newest first, streamProtocol and pushProtocol are the ALPN names of the three kinds of connection.
+	// messageProtocols, newest first, and streamProtocol are the ALPN names of the two kinds of connection.
 	messageProtocols []string
 	streamProtocol   string
-	pushProtocol     string
 }
 
 // newCredentials wraps key in a self-signed certificate. Using the custody key for TLS is safe: the
@@ -87,7 +85,6 @@ func newCredentials(key *ledger.PrivateKey, genesisHash ledger.Hash) (*credentia
 		certificate:      tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey},
 		messageProtocols: messageProtocols,
 		streamProtocol:   fmt.Sprintf("kaldera-stream/%d/%s", streamProtocolVersion, genesisHash),
-		pushProtocol:     fmt.Sprintf("kaldera-push/%d/%s", pushProtocolVersion, genesisHash),
 	}, nil
 }
 

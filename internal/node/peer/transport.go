@@ -31,8 +31,6 @@ type Config struct {
 	HandleMessage func(peer ledger.PublicKey, message []byte) error
 	// HandleStream serves a stream that a key of SetPeers opened. The stream closes when it returns, or when that key is removed.
 	HandleStream func(peer ledger.PublicKey, stream net.Conn)
-	// Push is optional.
-	Push *PushConfig
 }
 
 // Transport keeps one connection to each peer. Its methods are safe for concurrent use.

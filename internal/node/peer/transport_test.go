@@ -41,11 +41,6 @@ type testNode struct {
 
 func startNode(t testing.TB, keyIndex int) *testNode {
 	t.Helper()
-	return startPushingNode(t, keyIndex, nil)
-}
-
-func startPushingNode(t testing.TB, keyIndex int, push *PushConfig) *testNode {
-	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -53,7 +48,6 @@ func startPushingNode(t testing.TB, keyIndex int, push *PushConfig) *testNode {
 	node := &testNode{key: deriveKey(keyIndex).PublicKey(), endpoint: listener.Addr().String(), messages: make(chan string)}
 	node.Transport, err = NewTransport(deriveKey(keyIndex), Config{
 		MessageBytesMax:        testMessageBytesMax,
-		Push:                   push,
 		Logger:                 slog.New(slog.DiscardHandler),
 		HandleConnectionChange: func(ledger.PublicKey) { node.changeCount.Add(1) },
 		HandleStream:           func(_ ledger.PublicKey, stream net.Conn) { _, _ = io.Copy(stream, stream) },
