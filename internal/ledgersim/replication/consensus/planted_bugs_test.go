@@ -57,7 +57,7 @@ var plantedBugs = []struct {
 	{"a read omits what only a follower has committed", replaceText("acknowledgements.go", "message.Index = new(n.lastIndex)", ""), causeSearch, "stale read"},
 	{"half of the replicas commit", replaceText("acknowledgements.go", "sorted[(len(sorted)-1)/2]", "sorted[(len(sorted)+1)/2]"), lostBlockSearch, lostBlock},
 	{"reports have no nonce", replaceText("proposal.go", "report.Nonce != open.nonce", "false"), restoreSearch, "final block replaced"},
-	{"a timeout replaces the threshold", replaceText("proposal.go", "< progress.Threshold:", "< progress.Threshold && open.age < SeatTimeout:"), restoreSearch, "final block replaced"},
+	{"a timeout replaces the threshold", replaceText("proposal.go", "SupportWeight < progress.Threshold", "SupportWeight < progress.Threshold && open.age < SeatTimeout"), restoreSearch, "final block replaced"},
 	{"objections are ignored", replaceText("proposal.go", "case progress.Objection != nil:", "case false:"), []string{"-run", "OneObjection"}, "FAIL: TestOneObjection"},
 	{"a replica stays in its old group", replaceText("node.go", "n.leaderlessTicks > leaderlessTicksMax", "false"), outcomeSearch, "no progress"},
 	{"a group without a majority is never left", replaceText("join.go", "case answers.isComplete() && !answers.hasGroupWithMajority():", "case false:"), []string{"-run", "GroupWithoutAMajority"}, "no progress"},
