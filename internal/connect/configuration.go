@@ -115,6 +115,11 @@ class Exchange extends ccxt.pro.binance {
     }
     const pageCount = since === undefined ? Math.max(10, Math.ceil((limit ?? 0) / 1000)) : Number.MAX_SAFE_INTEGER;
     const [paginationCalls] = this.handleOptionAndParams(params, method, "paginationCalls", pageCount);
+    if (since !== undefined && ["fetchMyTrades", "fetchOrders"].includes(method) && params.paginationDirection !== "backward") {
+      // Backward pages reach before since, where the connector may lack records. A forward loop can end a millisecond before until.
+      const { until, ...others } = params;
+      params = { paginationDirection: "forward", ...(until === undefined ? {} : { endTime: until }), ...others };
+    }
     return super.fetchPaginatedCallDynamic(method, symbol, since, limit, { ...params, paginationCalls }, ...rest);
   }
   createOrderRequest(symbol, type, side, amount, price, params) {
@@ -154,6 +159,9 @@ class Exchange(ccxt.binance):
             raise ccxt.BadRequest("With a lower maxEntriesPerRequest, paginate would skip records.")
         page_count = max(10, (limit or 0) // 1000 + 1) if since is None else 2**53 - 1
         call_count = self.handle_option_and_params(params, method, "paginationCalls", page_count)[0]
+        if since is not None and method in ("fetchMyTrades", "fetchOrders") and params.get("paginationDirection") != "backward":
+            # Backward pages reach before since, where the connector may lack records. A forward loop can end a millisecond before until.
+            params = {"paginationDirection": "forward", **{"endTime" if name == "until" else name: value for name, value in params.items()}}
         return super().fetch_paginated_call_dynamic(method, symbol, since, limit, {**params, "paginationCalls": call_count}, *rest)
 
     def create_order_request(self, symbol, type, side, amount, price=None, params={}):

@@ -90,6 +90,17 @@ assert.equal((await exchange.fetchTrades(SYMBOL, undefined, undefined, { paginat
 for (const name of ["fetchMyTrades", "fetchOrders", "fetchTrades"]) {
   await assert.rejects(exchange[name](SYMBOL, undefined, undefined, { paginate: true, maxEntriesPerRequest: 2 }), ccxt.BadRequest);
 }
+// A page without a startTime could reach records that the connector lacks.
+for (const name of ["fetchMyTrades", "fetchOrders"]) {
+  const expectedIds = (await exchange[name](SYMBOL, 1)).map((record) => record.id).sort();
+  for (const params of [{}, { until: Date.now() + 86_400_000 }]) {
+    const records = await exchange[name](SYMBOL, 1, undefined, { paginate: true, ...params });
+    assert.deepEqual(records.map((record) => record.id).sort(), expectedIds);
+    assert.match(exchange.last_request_url, /startTime=/);
+  }
+  const { timestamp: until } = (await exchange[name](SYMBOL, 1))[0];
+  assert.deepEqual(new Set((await exchange[name](SYMBOL, 1, undefined, { paginate: true, until })).map((record) => record.timestamp)), new Set([until]));
+}
 // This list has 25 pages of one trade each.
 const pagedExchange = Object.assign(Object.create(exchange), {
   fetchTrades: async (symbol, since, limit, { until = 25 }) => (until > 0 ? [{ id: String(until), timestamp: until }] : []),
