@@ -81,6 +81,8 @@ type OrderFilter struct {
 	Market string
 	// IsClosed selects filled, cancelled and rejected orders.
 	IsClosed bool
+	// TradeKey, unless zero, omits the open orders that the node's history shows this key has not placed. Nodes of 0.5.0 refuse it.
+	TradeKey ledger.Address
 }
 
 // ListOrders returns owner's orders.
@@ -90,6 +92,10 @@ func (c *Client) ListOrders(
 	query := setQuery(page.encodeQuery(), "market", filter.Market)
 	if filter.IsClosed {
 		query.Set("status", "closed")
+	}
+	if !filter.TradeKey.IsZero() {
+		query.Set("details", "true")
+		query.Set("trade_key", filter.TradeKey.String())
 	}
 	return readPage[api.Order](ctx, c, formatAccountPath(owner, "orders"), query, page.ancestor)
 }

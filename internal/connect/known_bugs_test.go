@@ -12,7 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfAnother(t *testing.T) {
+func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfARevokedKey(t *testing.T) {
 	f := newFixture(t, 0)
 	f.placeLimitOrder("a", "SELL", "1", "5")
 	f.callWithBlocks("DELETE order?symbol=KALCOIN&origClientOrderId=a")
@@ -31,6 +31,7 @@ func TestExpectedFailureConnectorWithoutOrdersKeepsTheSwitchOfAnother(t *testing
 	restartConnector(otherKey, time.Hour)
 	f.placeLimitOrder("b", "SELL", "1", "5")
 	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+	f.execute(func() (*api.TransactionLookup, error) { return f.owner.RevokeTradeKey(t.Context(), otherKey.Address()) })
 
 	// A new directory leaves no record that the key has no order.
 	restartConnector(idleKey, 0)

@@ -66,3 +66,32 @@ func TestConnectorWhoseOrdersHaveClosedLeavesTheSwitchOfAnother(t *testing.T) {
 	}
 	require.Equal(t, true, f.getSwitchTimeMs() > 0)
 }
+
+func TestLostDirectoryAdoptsTheSwitchOnlyForAnOrderOfItsKey(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "5")
+	f.callWithBlocks("DELETE order?symbol=KALCOIN&origClientOrderId=a")
+	restartConnector := func(key *ledger.PrivateKey, cancelAfter time.Duration) {
+		f.stopConnector()
+		f.options.Key, f.options.Directory, f.options.CancelAfter = key, t.TempDir(), cancelAfter
+		f.startConnector()
+		f.stepUntilReady()
+	}
+	idleKey, otherKey := f.options.Key, keyfile.Generate()
+	f.execute(func() (*api.TransactionLookup, error) {
+		return f.owner.GrantTradeKey(t.Context(), otherKey.Address(), 100_000)
+	})
+	restartConnector(otherKey, time.Hour)
+	f.placeLimitOrder("b", "SELL", "1", "5")
+
+	restartConnector(idleKey, 0)
+	// These transactions follow any removal that the start has requested, in the same lane.
+	for range ledger.FinalityDepth {
+		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
+	}
+	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+
+	restartConnector(otherKey, 0)
+	f.StepUntil("the key with the order removes the switch", func() bool { return f.getSwitchTimeMs() == 0 })
+	require.Equal(t, 1, f.countOpenOrders())
+}

@@ -8,6 +8,6 @@
 
 **Fix:** A start that finds no order of the key saves the key's next sequence number. If the next start finds the same number, the key has sent nothing since, and the switch is another's.
 
-**Cost:** One synced write at a start, under a key that 0.5.0 ignores. [BOT-50](BOT-50-closed-orders-adopt-switch.md) covers a connector that has traded. One that has lost its directory still cannot tell (CONNECT-401): no node names the key that placed an open order.
+**Cost:** One synced write at a start, under a key that 0.5.0 ignores. [BOT-50](BOT-50-closed-orders-adopt-switch.md) covers a connector that has traded. One that has lost its directory depends on a node's history ([CONNECT-401](CONNECT-401-switch-of-another-connector.md)).
 
 **Test:** `TestConnectorWithoutOrdersLeavesTheSwitchAfterACrash`, and an expected failure for the lost directory.

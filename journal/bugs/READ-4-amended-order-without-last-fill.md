@@ -8,11 +8,12 @@
 
 **Fix:** Both come from `iterateFills`.
 
-**Cost:** An outcome from a gateway's recent blocks still has no `last_fill` for an amendment. Lookups and lists have it.
+An outcome from a gateway's recent blocks takes the fill from the history. If the history is one block behind, the outcome waits for it, at most until the transaction is final.
+A history that is further behind delays nothing, and the field is then absent, as the API documents for a history that lacks a block.
 
-**Rejected by reasoning:** Reading that outcome from the history. The gateway's blocks and the exchange's state do not have an earlier fill, and a trader stream's compact outcome can name only one in its own block.
-So every amendment of a partly filled order would wait for the history, pay a history read from its client's rate limit, and arrive as JSON, for one optional field.
+**Cost:** The amendment of a partly filled order reads the history, and arrives on the trader stream as JSON. With 20 such orders and 1,000 amendments on a local `fast` network, the median time to inclusion was 250 ms before and after,
+and the outcomes with `last_fill` went from 0 to 1,000. The cost at a gateway's full load was not measured.
 
-**Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`.
+**Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`, and `TestOutcomeOfAnAmendmentHasTheLastFill`, which was the expected failure.
 
 **A changed browser test:** `orders.test.ts` expected no mark on a fill that was not yet final, because the amended order had lost its `last_fill`. It now expects the mark, and the same row two blocks later.

@@ -19,6 +19,9 @@ const (
 	RenewalsPerPeriod = 4
 	// intervalsPerPeriodMin lets a renewal reach a block before the next one starts.
 	intervalsPerPeriodMin = 2 * RenewalsPerPeriod
+
+	attributionTimeout  = 5 * time.Second
+	attributionPageSize = 200
 )
 
 // switchState is what this process knows of the dead-man switch.
@@ -55,7 +58,7 @@ func (a *Account) checkSwitchPeriod(ctx context.Context) error {
 
 // adoptEarlierSwitch takes over a switch that is set in the block at height or a later one, if it covers an order of the key.
 // The store must have that block. A connector without orders leaves the switch to the account's other programs. All connectors share one
-// range of ids, so an order without a client id counts as the key's if mayHaveOrders is set.
+// range of ids, so an order without a client id counts as the key's if mayHaveOrders is set, unless a node's history excludes that.
 func (a *Account) adoptEarlierSwitch(ctx context.Context, height uint64, mayHaveOrders bool) error {
 	controls, err := a.nodes.WithMinHeight(height).GetControls(ctx, a.trader.Address())
 	if err != nil {
@@ -66,6 +69,9 @@ func (a *Account) adoptEarlierSwitch(ctx context.Context, height uint64, mayHave
 	orders := a.ListLiveOrders("")
 	hasOwnOrder := slices.ContainsFunc(orders, func(order Order) bool { return order.ClientID != "" })
 	mayHaveOwnOrder := mayHaveOrders && slices.ContainsFunc(orders, func(order Order) bool { return isConnectorOrderID(order.ID) })
+	if mayHaveOwnOrder && !hasOwnOrder && len(controls.TradeKeys) > 1 {
+		mayHaveOwnOrder = a.mayHavePlacedOpenOrder(ctx, height)
+	}
 	switch needsSwitch := !isSet && a.options.CancelAfter > 0; {
 	case isSet && mayHaveOwnOrder:
 		a.hasOrdered.Store(true)
@@ -79,6 +85,29 @@ func (a *Account) adoptEarlierSwitch(ctx context.Context, height uint64, mayHave
 		a.activity.Send()
 	}
 	return nil
+}
+
+// mayHavePlacedOpenOrder is false only if a node with the block at height shows that the key has placed no open order of a connector.
+// The start does not wait for a node's history beyond attributionTimeout, because a live bot's switch is not renewed meanwhile.
+func (a *Account) mayHavePlacedOpenOrder(ctx context.Context, height uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, attributionTimeout)
+	defer cancel()
+	nodes, filter := a.nodes.WithMinHeight(height), client.OrderFilter{TradeKey: a.options.Key.Address()}
+	for request := (client.PageRequest{Limit: attributionPageSize}); ; {
+		page, err := readPageWithRetries(ctx, func() (*api.Page[api.Order], error) {
+			return nodes.ListOrders(ctx, a.trader.Address(), filter, request)
+		})
+		if err != nil {
+			a.logger.Warn("no node has told which key placed the open orders, so they count as this key's", "error", err)
+			return true
+		}
+		if slices.ContainsFunc(page.Items, func(order api.Order) bool { return isConnectorOrderID(order.ID) }) {
+			return true
+		}
+		if request.Cursor = page.NextCursor; request.Cursor == "" {
+			return false
+		}
+	}
 }
 
 // needsSwitchRequest reports whether the switch may differ from Options.CancelAfter when a new order reaches a block.

@@ -37,6 +37,12 @@ func (v *View) FindTradedAccount(key ledger.Address) (account ledger.Address) {
 	return account
 }
 
+// HasDelegation reports whether the view has a record that key acted for another account in the block at height.
+func (v *View) HasDelegation(key ledger.Address, height uint64) bool {
+	_, found := findFirst[delegation](v, span{table: tableDelegationsByKey, subject: key[:], lower: Position{Height: height}, upper: Position{Height: height + 1}})
+	return found
+}
+
 func (v *View) hasAcceptedOrder(owner ledger.Address, heightMin uint64) bool {
 	query := PageQuery{From: Position{Height: heightMin}, Before: Newest, CountMax: 1}
 	return len(listPage(v, tableOrdersByOwner, owner[:], query, func(order *Order) bool { return !order.IsRejected }).Records) > 0

@@ -7,6 +7,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -56,6 +57,8 @@ type ordersInput struct {
 	DetailsInput
 	Market string `query:"market" doc:"Only this market. A page of closed orders may then be short without being the last."`
 	Status string `query:"status" default:"open" enum:"open,closed" doc:"Closed means filled, cancelled or rejected."`
+	// TradeKey is applied after Limit.
+	TradeKey ledger.Address `query:"trade_key" doc:"With details, omit the open orders from blocks in which another trade-only key of the account acted and this one did not. A page may then be short without being the last."`
 }
 
 func (o *ordersInput) getExtraCost() int {
@@ -79,6 +82,9 @@ func (s *Server) listOrders(ctx context.Context, input *ordersInput) (api.Page[a
 	market, err := s.parseMarketFilter(input.Market)
 	if err != nil {
 		return api.Page[api.Order]{}, err
+	}
+	if !input.TradeKey.IsZero() && (input.Status != api.OrderOpen || !input.Details) {
+		return api.Page[api.Order]{}, render.NewError(api.CodeInvalidRequest, "trade_key needs status=open and details=true")
 	}
 	if input.Status == api.OrderOpen {
 		return s.listOpenOrders(ctx, input, market)
@@ -125,6 +131,9 @@ func (s *Server) listOpenOrders(ctx context.Context, input *ordersInput, market 
 			page.NextCursor = r.formatOrderCursor(input.Address, orders[len(orders)-1].Sequence, newest[0].Sequence)
 		}
 		page.Items, page.History = render.MapList(orders, r.renderOpenOrderDetails), r.getIncompleteCoverage()
+		if !input.TradeKey.IsZero() {
+			page.Items = r.deleteOrdersOfOtherKeys(page.Items, input.Address, input.TradeKey)
+		}
 		return page, nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
 	"github.com/kaldera-market/kaldera/internal/node/history"
 	"github.com/kaldera-market/kaldera/internal/node/server/render"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -49,8 +50,8 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 	var totals render.FillTotals
 	filled := order.Quantity - order.Remaining
 	for fill := range r.iterateFills(order, block.Height, 1000) {
-		if totals.Quantity == 0 {
-			rendered.LastFill = r.renderLastFill(order, fill)
+		if totals.Quantity == 0 && !r.mayLackLaterFill(order, fill) {
+			rendered.LastFill = new(r.RenderInclusion(fill.Origin))
 		}
 		totals.AddFill(fill)
 	}
@@ -62,6 +63,26 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 
 func (r *historyReader) renderOpenOrderDetails(order exchange.Order) api.Order {
 	return r.renderOrder(render.ConvertOpenOrder(order), DetailsInput{Details: true})
+}
+
+// deleteOrdersOfOtherKeys deletes the open orders of owner that key cannot have placed. They must have their details.
+// A block counts only if it has the record of another key, because a history may lack all such records of a block.
+func (r *historyReader) deleteOrdersOfOtherKeys(orders []api.Order, owner, key ledger.Address) []api.Order {
+	var grants []exchange.TradeKey
+	r.readState(func(state *exchange.State) { grants = state.GetControls(owner).TradeKeys })
+	isForeignByHeight := map[uint64]bool{}
+	return slices.DeleteFunc(orders, func(order api.Order) bool {
+		// The owner's transactions leave no such record, and a trigger places an order without a transaction.
+		if isTriggered := order.TriggerPrice != "" && order.Type == protocol.LimitOrder.String(); key == owner || isTriggered || order.Placed == nil {
+			return false
+		}
+		height := order.Placed.Height
+		if _, isKnown := isForeignByHeight[height]; !isKnown {
+			isForeignByHeight[height] = !r.view.HasDelegation(key, height) &&
+				slices.ContainsFunc(grants, func(grant exchange.TradeKey) bool { return r.view.HasDelegation(grant.Key, height) })
+		}
+		return isForeignByHeight[height]
+	})
 }
 
 // iterateFills yields the fills that order counts, newest first, until detailFillsMax or the client's rate limit ends the search.
@@ -145,22 +166,30 @@ func (r *historyReader) countDetailRecords(recordCount int) {
 	r.chargeSearch(r.detailFillCount/detailFillsPerCost - paidCost)
 }
 
-// findLastFill returns nil if order has no fill, or if history lacks its fills or a block that may hold a later one.
+// findLastFill renders the result of findLastFillOrigin.
 func (r *historyReader) findLastFill(order history.Order) *api.Inclusion {
-	for fill := range r.iterateFills(order, 0, 1) {
-		return r.renderLastFill(order, fill)
+	if origin := r.findLastFillOrigin(order); origin != nil {
+		return new(r.RenderInclusion(*origin))
 	}
 	return nil
 }
 
-// renderLastFill returns the block of fill, the newest that history has of order, unless a missing block may hold a later one.
-func (r *historyReader) renderLastFill(order history.Order, fill history.Fill) *api.Inclusion {
-	if slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
-		return missing.To > fill.Height && max(missing.From, fill.Height+1) <= cmp.Or(order.Height, r.asOf.Height)
-	}) {
-		return nil
+// findLastFillOrigin returns nil if order has no fill, or if history lacks its fills or a block that may hold a later one.
+func (r *historyReader) findLastFillOrigin(order history.Order) *history.Origin {
+	for fill := range r.iterateFills(order, 0, 1) {
+		if r.mayLackLaterFill(order, fill) {
+			break
+		}
+		return &fill.Origin
 	}
-	return new(r.RenderInclusion(fill.Origin))
+	return nil
+}
+
+// mayLackLaterFill reports whether a missing block may hold a fill of order after fill, the newest that history has.
+func (r *historyReader) mayLackLaterFill(order history.Order, fill history.Fill) bool {
+	return slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
+		return missing.To > fill.Height && max(missing.From, fill.Height+1) <= cmp.Or(order.Height, r.asOf.Height)
+	})
 }
 
 // findEviction returns the limit before and after the block that caused a limit refund, and nil for any other payout.
