@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -125,4 +126,23 @@ func TestRejectionDoesNotReportAnOpenOrderWithItsIDAsRejected(t *testing.T) {
 	events := stream.readMessage().Account
 	require.Equal(t, []int{3, 0}, []int{len(events.Rejections), len(events.Orders)})
 	require.Equal(t, 0, len(getAllPages[api.Order](n, "/v1/accounts/%s/orders?status=closed&", seller)))
+}
+
+func TestTradeKeyFilterOmitsOnlyOrdersThatTheKeyCannotHavePlaced(t *testing.T) {
+	n, key, otherKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	placeWith := func(sender ledger.Address, id uint64) ledger.IncludedTransaction {
+		return n.NewOperations(sender, protocol.Delegated{Account: seller, Operation: newOrder(id, protocol.Sell, 4_100, 1_000)})
+	}
+	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}, protocol.GrantTradeKey{Key: otherKey, ExpiryHeight: 90},
+		newOrder(1, protocol.Sell, 4_100, 1_000)))
+	n.publishBlock(placeWith(key, 2))
+	n.publishBlock(placeWith(otherKey, 3))
+	n.publishBlock(placeWith(otherKey, 4), placeWith(key, 5))
+	for tradeKey, expectedIDs := range map[ledger.Address][]uint64{key: {5, 4, 2, 1}, otherKey: {5, 4, 3, 1}, seller: {5, 4, 3, 2, 1}} {
+		var ids []uint64
+		for _, order := range getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?details=true&trade_key=%s", seller, tradeKey).Items {
+			ids = append(ids, order.ID)
+		}
+		require.Equal(t, expectedIDs, ids)
+	}
 }

@@ -111,7 +111,7 @@ func (s *Server) renderIndexedProgress(id ledger.Hash, outcome *outcomes.Outcome
 // findOutcomeLine implements session.Client.FindOutcome.
 func (s *Server) findOutcomeLine(id ledger.Hash) *api.SubmissionUpdate {
 	outcome, found := s.gateway.Outcomes.Find(id)
-	if !found || slices.ContainsFunc(outcome.Effects, outcomes.Effect.LacksLastFill) {
+	if !found {
 		return nil
 	}
 	status := s.getNodeStatus()
