@@ -45,8 +45,11 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 	if outcome, found := s.gateway.Outcomes.Find(current.id); found {
 		if slices.ContainsFunc(outcome.Effects, outcomes.Effect.LacksLastFill) {
 			// The history follows the index closely. One that does not delays the outcome only until a later block.
-			if outcome.Height == outcome.Head.Height && s.getHistoryHeight() == outcome.Height-1 {
-				return postponeOutcome(current), nil
+			// No wait may leave a due first update without a stage, or keep an outcome that a fork has replaced.
+			mayWait := (current.stage != "" || !current.isFirstUpdateDue) && current.outcomeBlockHash.IsZero()
+			if mayWait && outcome.Height == outcome.Head.Height && s.getHistoryHeight() == outcome.Height-1 {
+				current.isPolled = true
+				return nil, nil
 			}
 			s.addLastFills(ctx, &outcome)
 		}
