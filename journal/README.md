@@ -194,3 +194,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-bids.md](review-bids.md): an independent test of the large bids, token corrections, predecessors and the deletions for 0.4.0
 - [client-cases.md](client-cases.md): one table of calls for both clients, both transports and both ledgers
 - [promise-check-lifecycle.md](promise-check-lifecycle.md): other clients and the operators' procedures in the promise check
+- [review-connector-lists.md](review-connector-lists.md): an independent test of the connector's cancels, lists and network check
