@@ -195,3 +195,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [client-cases.md](client-cases.md): one table of calls for both clients, both transports and both ledgers
 - [promise-check-lifecycle.md](promise-check-lifecycle.md): other clients and the operators' procedures in the promise check
 - [review-connector-lists.md](review-connector-lists.md): an independent test of the connector's cancels, lists and network check
+- [review-pushed-blocks.md](review-pushed-blocks.md): an independent test of pushed blocks and of the lower limit for slow mirrors, both reverted

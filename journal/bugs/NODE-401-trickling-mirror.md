@@ -8,12 +8,9 @@
 - **Cost:** One more switch when the signer's own link is the cause, or when a mirror sends it a large block whole and slowly.
 - **Tests:** `TestSignerLeavesAStreamThatTricklesOneBlockAsSoonAsASilentOne`, `TestSignerWaitsForAnArrivingFrameOnlyWhileItCatchesUpOrHasNoOtherEndpoint`, and the script with `--signers`.
 
-## Gateways
+**Open for gateways**, as the script without flags shows. A second download of the block would double their load on the mirrors during congestion, and was not built.
 
-- **Fix:** A node leaves its endpoint after a block that took 3.5 s instead of 6 s, if the next endpoint answered its last probe and has not failed recently. It moves when that block is complete,
-  so it discards no download. The condition keeps the gateways of equally busy mirrors from alternating. In one run of the script, the first slow block took 5.4 s, the next 2.6 s, and all others none.
-- **Cost:** The gateways of a mirror that needs over 3.5 s for a block move to their next endpoint sooner.
-- **Tests:** `TestGatewayLeavesAStreamAfterABlockThatTookOverAnIntervalIfTheNextEndpointAnswers` and `TestGatewayDoesNotAlternateBetweenEndpointsThatDelayTheSameBlocks`.
+## Failed attempt: a lower limit for gateways
 
-**Open:** a delay below that limit, plus up to 1 s until a probe shows the block. The script shows it with `--brief`. A mirror that needs almost an interval for each block keeps up, and may merely be busy:
-`TestFollowerKeepsUpIfAnyStreamIsFastEnough` requires that its gateways stay. Only a second download could tell the two apart, and that would double the load on the mirrors during congestion. It was not built.
+A node left its endpoint after a block that took 3.5 s instead of 6 s, if the next endpoint had answered its last probe and had not failed recently. The script passed.
+But a busy mirror answers probes too, so gateways switched back and forth between mirrors and had their blocks later ([PUSH-701](PUSH-701-gateways-alternate-between-mirrors.md)). Commit 0a00bd8f was reverted.

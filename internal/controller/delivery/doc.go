@@ -28,8 +28,8 @@
 //
 // A stream that withholds a signed block for 2 s is moved to the next of ledger.urls. Once every endpoint has stalled
 // at one height, that timeout doubles, up to 8 s. A whole block that is still arriving gets 16 s, and twice as long
-// after each failure. A stream is also moved after a block that took 6 s (3.5 s if the next endpoint answers and has not failed recently),
-// or once slow blocks have increased its lag by the blocks of 4 s. These limits double with each such move until a stream catches up, because the node's own link may
+// after each failure. A stream is also moved after a block that took 6 s, or once slow blocks have increased its lag by
+// the blocks of 4 s. These limits double with each such move until a stream catches up, because the node's own link may
 // be the cause.
 //
 // A node keeps only the blocks after the snapshot that it started from. If an elected peer without a ledger connection

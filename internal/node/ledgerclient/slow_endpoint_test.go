@@ -251,36 +251,11 @@ func TestSignerLeavesAStreamThatTricklesOneBlockAsSoonAsASilentOne(t *testing.T)
 	})
 }
 
-// NODE-401.
-func TestGatewayLeavesAStreamAfterABlockThatTookOverAnIntervalIfTheNextEndpointAnswers(t *testing.T) {
-	for _, isNextAnswering := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			chain := newTimedChain()
-			delaying := chain.newStreamEndpoint(t, streamTiming{frameDuration: 5500 * time.Millisecond, slowPeriodBlocks: timedBlockCount - 2})
-			next := chain.newStreamEndpoint(t, streamTiming{})
-			if !isNextAnswering {
-				next = unansweringEndpoint{next}
-			}
-			height, client := chain.followChain(t, nil, delaying, next)
-			require.Equal(t, timedBlockCount, height)
-			require.Equal(t, isNextAnswering, client.StreamFailures.Load() > 0)
-		})
-	}
-}
-
-func TestGatewayDoesNotAlternateBetweenEndpointsThatDelayTheSameBlocks(t *testing.T) {
+// PUSH-701. A gateway that moves to an equally busy mirror overloads it.
+func TestGatewayKeepsItsEndpointIfAllEndpointsDelayTheSameBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chain, timing := newTimedChain(), streamTiming{frameDuration: 5 * time.Second, slowPeriodBlocks: 3}
 		_, client := chain.followChain(t, nil, chain.newStreamEndpoint(t, timing), chain.newStreamEndpoint(t, timing))
-		// The preferred endpoint is due again after 30 s and after 60 s more.
-		if switchCount := client.StreamFailures.Load(); switchCount > 3 {
-			t.Errorf("13 slow blocks caused %d switches, expected at most 3", switchCount)
-		}
+		require.Equal(t, 0, client.StreamFailures.Load())
 	})
-}
-
-type unansweringEndpoint struct{ ledgerapi.Client }
-
-func (unansweringEndpoint) GetInfo(context.Context) (ledger.Info, error) {
-	return ledger.Info{}, io.EOF
 }

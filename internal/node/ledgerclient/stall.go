@@ -29,8 +29,6 @@ const (
 	// Both double with each such failure until a stream has caught up, because the own link may be the cause.
 	slowBlockChecksInitial = 12
 	lagGrowthMsInitial     = 4 * ledger.SecondMs
-	// lateBlockChecksInitial replaces slowBlockChecksInitial while the next endpoint is healthy. It exceeds the default block interval.
-	lateBlockChecksInitial = 7
 )
 
 // detectStalls ends a stream that is open but does not deliver a block that the producer has signed, or is slower
@@ -43,23 +41,12 @@ func (f *Follower) detectStalls(ctx context.Context) {
 		if count := f.client.StreamFailures.Load(); count != switchCount {
 			switchCount, detector.endpointProgress = count, endpointProgress{}
 		}
-		detector.isNextEndpointHealthy = f.isNextEndpointHealthy()
 		if heights := f.GetHeights(); detector.checkStream(heights, f.frameProgress.GetReceivedBytes()) {
 			f.mutex.Lock()
 			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", heights.Stream, heights.Signed))
 			f.mutex.Unlock()
 		}
 	}
-}
-
-// isNextEndpointHealthy reports whether the endpoint after the active one answered its last probe and has not failed recently.
-func (f *Follower) isNextEndpointHealthy() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	index := (int(f.client.activeIndex.Load()) + 1) % len(f.client.endpoints)
-	_, isWrong := f.client.wrongIndexes.Load(index)
-	roundTrips := f.distances[index].roundTrips
-	return !isWrong && len(roundTrips) > 0 && roundTrips[len(roundTrips)-1] < callTimeout && f.failbacks[index].IsDue(time.Now())
 }
 
 // stallDetector counts the checks since a stream last advanced.
@@ -69,8 +56,6 @@ type stallDetector struct {
 	// isSigner is set if the stream carries shards. A block then advances it with the first of them, however large it is.
 	isSigner     bool
 	streamHeight uint64
-	// isNextEndpointHealthy is the latest result of the Follower's method of that name.
-	isNextEndpointHealthy bool
 	// stallCount is the number of stalls at streamHeight, and slowCount that of slow streams since one caught up.
 	stallCount, slowCount int
 	endpointProgress
@@ -125,11 +110,7 @@ func (d *stallDetector) checkSpeed(lagBlocks uint64, isBehind bool) (isTooSlow b
 		d.behindCount = previous.behindCount + 1
 	}
 	fallsBehind := previous.behindCount >= stallChecksMax && lagBlocks >= d.lagBlocksMin+d.profile.CountBlocks(lagGrowthMsInitial)<<d.slowCount
-	blockChecksMax := slowBlockChecksInitial
-	if d.isNextEndpointHealthy {
-		blockChecksMax = lateBlockChecksInitial
-	}
-	isTooSlow = d.endpointCount > 1 && (fallsBehind || previous.totalCount >= blockChecksMax<<d.slowCount)
+	isTooSlow = d.endpointCount > 1 && (fallsBehind || previous.totalCount >= slowBlockChecksInitial<<d.slowCount)
 	if isTooSlow {
 		d.slowCount++
 	}

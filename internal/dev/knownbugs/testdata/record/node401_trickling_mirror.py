@@ -2,7 +2,7 @@
 """NODE-401: a node must not keep an endpoint that delays single blocks by 5.5 s, while another has them at once.
 
 A gateway prefers a proxy that sends blocks whole, and spreads every fourth over 5.5 s. --signers puts all signers behind it instead.
---brief spreads them over 3 s, which the gateway still tolerates. --control leaves the delay out.
+--control leaves the delay out.
 """
 import contextlib
 import http.client
@@ -17,8 +17,6 @@ from cluster import BRIDGE_ADDRESS, POLL_SECONDS, Cluster
 from script_support import BINARY, IS_CONTROL, OPENER, exit_with_verdict, fetch_bytes, wait_until
 
 PROXY_PORT, BLOCK_COUNT, SLOW_PERIOD_BLOCKS, SLOW_SECONDS, SLICE_COUNT, DELAY_SECONDS_MAX = 8601, 13, 4, 5.5, 22, 4.5
-if "--brief" in sys.argv:
-    SLOW_SECONDS, DELAY_SECONDS_MAX = 3.0, 2.5
 FRAME_HEADER = struct.Struct(">BQI")
 PROXY_URL, HAS_SIGNERS = f"http://{BRIDGE_ADDRESS}:{PROXY_PORT}", "--signers" in sys.argv
 cluster = Cluster(gateway_count=0, genesis={"filler_accounts": 1000})
