@@ -73,3 +73,13 @@ func TestKilledRotationLeavesAWorkingKeyAndATrueBackup(t *testing.T) {
 		s.requireOutput(0, "cancel --all --key $BACKUP", "No order was open")
 	}
 }
+
+func TestExpectedFailureRecoveryRefusesReplacedWords(t *testing.T) {
+	s := startTraderSession(t)
+	oldPhrase := s.requireOutput(0, "key phrase", ".+")[0]
+	s.requireOutput(0, "key rotate", "has a new key")
+	setStandardInput(t, oldPhrase)
+	exitCode, _, _ := runLine("key recover --key $NEW_KEY")
+	require.ExpectedFailure(t, "CALL-711", exitCode == 0)
+	s.requireOutput(1, "cancel --all --key $NEW_KEY", "has replaced this key")
+}

@@ -141,7 +141,7 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.nonFinalBlocks = replay.FinalityQueue{}
 	c.excusedHeight = chain.Head().Height
 	for index := range c.chainExcusedHeights {
-		c.chainExcusedHeights[index] = c.excusedHeight
+		c.chainExcusedHeights[index] = c.computeRestoredExcusedHeight()
 	}
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
 	c.feed = pricefeed.New(c.config.Genesis)

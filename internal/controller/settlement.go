@@ -61,6 +61,16 @@ func (c *Controller) updateChainExcusedHeight(head *event.Block, hasNewBranch bo
 	*c.locateChainExcusedHeight(head.Height) = max(parentExcusedHeight, excusedHeight)
 }
 
+// computeRestoredExcusedHeight is updateChainExcusedHeight for a head that this controller has not applied. The state counts the
+// missed blocks, but shows no fork. So on the simulated ledger it assumes that the first of them started the deepest fork.
+func (c *Controller) computeRestoredExcusedHeight() uint64 {
+	missedBlocks := c.getRegistry().CountMissedBlocks()
+	if !c.config.Genesis.ChainID.IsEVM() {
+		missedBlocks -= min(missedBlocks, ledger.FinalityDepth+1)
+	}
+	return c.chain.Head().Height - missedBlocks
+}
+
 func (c *Controller) locateChainExcusedHeight(height uint64) *uint64 {
 	return &c.chainExcusedHeights[height%uint64(len(c.chainExcusedHeights))]
 }
