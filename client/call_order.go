@@ -20,6 +20,8 @@ var errOvertaken = newOverloadError(errors.New("a later call cancelled it before
 // Invariant: no call is signed after a later one that would have undone it. An urgent later call fails it, and any other waits for it.
 type callRegistration struct {
 	sender *Sender
+	// previous is the call that entered Sender.newestCall before this one, until both have an ordinal.
+	previous *callRegistration
 	// ordinal orders the calls as they were made.
 	ordinal   uint64
 	startTime time.Time
@@ -47,12 +49,28 @@ type callRegistration struct {
 func (s *Sender) registerCall(ctx context.Context, listOperations func() []protocol.Operation) (context.Context, *callRegistration) {
 	registration := &callRegistration{sender: s, startTime: time.Now(), listOperations: listOperations, done: make(chan struct{})}
 	ctx, registration.cancel = context.WithCancelCause(ctx)
+	// The call takes its position without the mutex, which a later cancel can get ahead of hundreds of waiting orders.
+	for isAdded := false; !isAdded; {
+		registration.previous = s.newestCall.Load()
+		isAdded = s.newestCall.CompareAndSwap(registration.previous, registration)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.callCount++
-	registration.ordinal, registration.element = s.callCount, s.preparingCalls.PushBack(registration)
-	s.unsignedCalls.addCall(registration)
+	s.assignOrdinals()
 	return ctx, registration
+}
+
+// assignOrdinals moves the calls of newestCall to preparingCalls, oldest first. It needs the mutex.
+func (s *Sender) assignOrdinals() {
+	var calls []*callRegistration
+	for call := s.newestCall.Swap(nil); call != nil; call = call.previous {
+		calls = append(calls, call)
+	}
+	for _, call := range slices.Backward(calls) {
+		s.callCount++
+		call.previous, call.ordinal, call.element = nil, s.callCount, s.preparingCalls.PushBack(call)
+		s.unsignedCalls.addCall(call)
+	}
 }
 
 // registerRequest is registerCall for a call whose operations are complete.

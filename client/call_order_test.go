@@ -4,11 +4,14 @@ import (
 	"errors"
 	"net/http"
 	"path"
+	"regexp"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -160,4 +163,33 @@ func TestLadderWithQuotesKeepsTheCallOrder(t *testing.T) {
 		f.base.produceBlocks(1)
 		f.requireExecuted("PlaceOrder", "ReplaceLadder")
 	})
+}
+
+// CANCEL-700: a cancel-all gets the Sender's mutex ahead of an order that has waited for it.
+func TestCallKeepsItsPositionWhileItWaitsForTheMutex(t *testing.T) {
+	sender := &Sender{driver: newDriver(submit.Config{})}
+	registrations := make(chan *callRegistration)
+	register := func(operation protocol.Operation) {
+		_, registration := sender.registerOperation(t.Context(), operation)
+		registrations <- registration
+	}
+	for range 20 {
+		sender.mutex.Lock()
+		go register(protocol.PlaceOrder{ID: 7})
+		waitUntilRegistrationBlocks()
+		sender.mutex.Unlock() // It only wakes the order's goroutine, so the running one locks first.
+		_, cancel := sender.registerOperation(t.Context(), protocol.CancelAll{Market: protocol.AllMarkets})
+		order := <-registrations
+		require.Equal(t, []*callRegistration{order}, sender.unsignedCalls.listSupersededCalls(cancel))
+		order.finish(new(error))
+		cancel.finish(new(error))
+	}
+}
+
+// waitUntilRegistrationBlocks returns once a goroutine waits for a mutex in registerCall.
+func waitUntilRegistrationBlocks() {
+	pattern := regexp.MustCompile(`\[sync\.Mutex\.Lock.*\n(.+\n)*.+registerCall`)
+	for stacks := make([]byte, 1<<24); !pattern.Match(stacks[:runtime.Stack(stacks, true)]); {
+		runtime.Gosched()
+	}
 }

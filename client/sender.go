@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -118,6 +119,8 @@ type Sender struct {
 	// accountReads shares one read among the transactions that a key rotation has outdated.
 	accountReads singleflight.Group
 	receiptSlots receiptSlotTable
+	// newestCall is the top of a lock-free stack of the calls that have started and have no ordinal yet.
+	newestCall atomic.Pointer[callRegistration]
 
 	mutex sync.Mutex
 	driver

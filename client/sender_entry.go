@@ -152,6 +152,7 @@ func (s *Sender) resolveEntry(e *entry, outcome *api.TransactionLookup, err erro
 	close(e.submission.done)
 	e.markAttempted()
 	if e.call != nil {
+		s.assignOrdinals()
 		e.call.finalOutcome, e.call.callCountAtResolution = outcome, s.callCount
 		e.call.changed.Send()
 		s.recordLateFailure(e)
