@@ -68,7 +68,10 @@ func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Ope
 	conditions, acceptsConditions := s.getExchangeConditions(operations), s.acceptsConditions()
 	head, _ := s.heads.GetNewest()
 	if head.IntervalMs == 0 && s.verifier != nil { // No client can verify a header on an EVM chain.
-		head.IntervalMs = cmp.Or(min(s.network.BlockIntervalMs, reportedIntervalMsMax), s.verifier.Network().Profile.IntervalMs())
+		head.IntervalMs = s.verifier.Network().Profile.IntervalMs()
+		if s.chainID.IsEVM() { // On any other ledger, a node could withhold the headers to lengthen the deadline.
+			head.IntervalMs = cmp.Or(min(s.network.BlockIntervalMs, reportedIntervalMsMax), head.IntervalMs)
+		}
 	}
 	nowMs, isDataLane := s.heads.GetTimeMs(time.Now()), call.request.Lane == protocol.LaneData
 	followsClock := acceptsConditions && !outrunsClock(s.chainID, s.network.BlockIntervalMs)

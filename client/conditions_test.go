@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -42,6 +43,17 @@ func TestRunningTraderAttachesConditionsAfterTheirActivation(t *testing.T) {
 			require.Equal(t, protocol.Conditions{ExchangeID: exchangeID}, f.getLastConditions())
 		})
 	}
+}
+
+// CANCEL-702
+func TestNodeCannotLengthenAPlacementDeadlineByWithholdingHeaders(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
+		time.Sleep(liveStatusTime)
+		f.sender.update(func() { f.sender.heads, f.sender.network.BlockIntervalMs = verify.NewHeads(nil), reportedIntervalMsMax })
+		expected := protocol.NewPlacementDeadline(getNowMs(), ledger.DefaultIntervalMs)
+		require.Equal(t, expected, f.readConditions(protocol.PlaceOrder{}).PlacementDeadline)
+	})
 }
 
 func TestOnlyAnEVMDevnetWithSubsecondBlocksOutrunsTheClock(t *testing.T) {

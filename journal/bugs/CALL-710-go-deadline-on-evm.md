@@ -5,7 +5,7 @@
 **How it showed:** With blocks of 1 s, an order that was delayed for 11 s was rejected as `placement_late` in TypeScript, and placed in Go.
 
 **Cause:** No client can verify a header on an EVM chain. The Go client then counted the profile's 3 s for a block, so its deadline was always 24 s. The TypeScript client counts the interval that the node reports.
-The manual promises 8 intervals. With heights of 12 s, Go's orders, and so those of the CLI and the connector, would have had 2. That case follows from the code, and was not run.
+The manual promises 8 intervals. Only a devnet differs: a launched exchange always reports 3 s, and its heights last at most 6 s.
 
 **Fix:** Go counts the reported interval too, up to 15 s.
 

@@ -132,7 +132,7 @@ test.each<[string, () => string, number]>([
 ])("a placement counts from the later of the clock and a signed head that %s", async (_name, getHead, startMs) => {
   const [node, readClock] = [new LyingNode(), vi.spyOn(performance, "now").mockReturnValue(0)];
   onTestFinished(() => readClock.mockRestore());
-  [node.head, node.network.parameters.rules_version, node.network.block_interval_ms] = [getHead(), "6", 3000];
+  [node.head, node.network.parameters.rules_version, node.network.block_interval_ms] = [getHead(), "6", 15_000];
   const client = node.createClient();
   await placeOrder(client);
   readClock.mockReturnValue(5000);

@@ -122,7 +122,9 @@ export class ConditionPolicy {
   }
 
   #computeDurationMs(): number {
-    const reportedMs = Math.min(this.trust.reportedNetwork?.block_interval_ms ?? 0, REPORTED_INTERVAL_MS_MAX);
+    // Where a producer signs headers, a node could withhold them to lengthen the deadline.
+    const reportedNetwork = this.trust.network?.producerKey ? undefined : this.trust.reportedNetwork;
+    const reportedMs = Math.min(reportedNetwork?.block_interval_ms ?? 0, REPORTED_INTERVAL_MS_MAX);
     const profileMs = this.trust.network?.blockIntervalMs ?? STANDARD_INTERVAL_MS;
     return computePlacementDurationMs(this.trust.getHead()?.intervalMs || reportedMs || profileMs);
   }
