@@ -192,6 +192,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-pacing-fixes.md](review-pacing-fixes.md): an independent test of the fixes that the review of the pacing made, and a comparison of first calls
 - [review-calls.md](review-calls.md): an independent test of the fixes to the clients' calls, the trader stream and the relay fees
 - [review-bids.md](review-bids.md): an independent test of the large bids, token corrections, predecessors and the deletions for 0.4.0
+- [review-cancels.md](review-cancels.md): an independent test of the later fixes to cancels and deadlines
 - [client-cases.md](client-cases.md): one table of calls for both clients, both transports and both ledgers
 - [promise-check-lifecycle.md](promise-check-lifecycle.md): other clients and the operators' procedures in the promise check
 - [review-connector-lists.md](review-connector-lists.md): an independent test of the connector's cancels, lists and network check

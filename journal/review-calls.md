@@ -10,7 +10,7 @@ The machine was shared and heavily loaded, so the durations are no benchmarks.
 | [CHECK-700](bugs/CHECK-700-cancel-refused-at-the-limit.md): TypeScript refused a cancel-all after a burst of orders | Older | Fixed |
 | [CHECK-701](bugs/CHECK-701-missing-outcome-delays-later-calls.md): one missing outcome delayed later calls, and lost theirs | Older | Fixed |
 | [CHECK-702](bugs/CHECK-702-memo-deposit-never-ends.md): an EVM deposit with a memo never ended at a node with an incomplete history | The fix of WALLET-3 | Fixed |
-| [CHECK-703](bugs/CHECK-703-cancel-behind-an-exhausted-allowance.md): a cancel waits over a minute behind orders that exhaust the fee allowance | Older | Open |
+| [CHECK-703](bugs/CHECK-703-cancel-behind-an-exhausted-allowance.md): a cancel waits over a minute behind orders that exhaust the fee allowance | Older | Fixed later |
 
 The same model wrote the three fixes, and no other has tested them.
 
@@ -43,5 +43,5 @@ Each replaced test is as strict as its predecessor, or stricter.
 - A fork that executes a rejected switch, except as the mixed load may have caused one.
 - On real processes: a false height on an EVM chain, a repeated handover in TypeScript, an old replacement of a wallet's call, CALL-702, CALL-703, and a drained shared reserve.
 - The page of 0.5.0, and old and new gateways side by side.
-- Not traced: with the nodes from before these fixes and a starved machine, 98 orders once stayed open after a Go cancel-all. The load's goroutines may have started the cancel first.
+- Not traced: with the nodes from before these fixes and a starved machine, 98 orders once stayed open after a Go cancel-all. [CANCEL-700](bugs/CANCEL-700-cancel-overtakes-at-the-mutex.md) has since shown two causes.
 - By reading only: after a block that was dated far ahead, ledger time stands still, but an idle client's deadline adds the time since its last header.

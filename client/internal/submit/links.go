@@ -84,6 +84,7 @@ func listIDs(entries []*entry) []ledger.Hash {
 }
 
 func (m *Machine) sendDueEntries() {
+	m.consolidateUnpaidLanes()
 	// An entry avoids the node that has failed it last, which others may have selected again during a delay.
 	var forSelected, forNext []*entry
 	m.sendTime = Never
@@ -104,6 +105,7 @@ func (m *Machine) sendDueEntries() {
 	}
 	m.sendEntries(m.Node, forSelected)
 	m.sendEntries((m.Node+1)%m.config.NodeCount, forNext)
+	m.consolidateUnpaidLanes() // A blocked entry may just have been sent.
 }
 
 func (m *Machine) sendEntries(node int, entries []*entry) {

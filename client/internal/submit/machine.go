@@ -55,6 +55,8 @@ type Machine struct {
 	lanes      map[Lane]*lane
 	links      []link
 	entryCount uint64
+	// unpaidLanes holds at least the lanes with an entry for which isUnpaid is true.
+	unpaidLanes map[*lane]bool
 
 	// failureCount is the number of consecutive attempts that have failed since a transaction last reached a block.
 	failureCount int
@@ -107,7 +109,7 @@ func New(config Config) *Machine {
 	return &Machine{
 		config: config, entries: map[ledger.Hash]*entry{}, waiting: map[*entry]bool{}, timed: map[*entry]bool{},
 		lanes: map[Lane]*lane{}, links: make([]link, config.NodeCount), sendTime: Never, reportTime: Never,
-		creditQueue: creditQueue{gaps: map[*entry]bool{}},
+		unpaidLanes: map[*lane]bool{}, creditQueue: creditQueue{gaps: map[*entry]bool{}},
 	}
 }
 
@@ -226,7 +228,9 @@ func (m *Machine) Abandon(id ledger.Hash, node int, code ledger.SubmitCode) {
 
 // abandonEntry tries to take the sequence number of e with a no-op, so that e can be reported as failed.
 func (m *Machine) abandonEntry(e *entry, code ledger.SubmitCode) {
-	e.cause = cmp.Or(e.cause, code)
+	if e.cause = cmp.Or(e.cause, code); e.isUnpaid() {
+		m.unpaidLanes[e.lane] = true
+	}
 	m.startUnconfirmedTimer(e, ReasonUnresolved)
 	switch {
 	case code == ledger.SubmitSequenceConsumed || code == ledger.SubmitSequenceConflict:

@@ -115,6 +115,8 @@ func (m *Machine) applyStatement(e *entry, statement api.TransactionProgress, he
 	}
 	if e.mayBeAccepted = true; isIncluded {
 		m.failureCount = 0
+	} else if e.Kind == KindUrgent {
+		m.retryGaps(e.lane)
 	}
 	if isIncluded || stage == api.StageMempool {
 		e.wasAdmitted, e.refusalHeight = true, 0
@@ -186,6 +188,8 @@ func (m *Machine) applyRefusal(e *entry, node int, refusal *api.Refusal, height 
 	e.refusalCount++
 	e.refusalHeight = cmp.Or(e.refusalHeight, height)
 	switch {
+	case refusal.Code == ledger.SubmitInsufficientFunds && m.blocksUnpaidLane(e, node): // Another gateway's copy would split the lane.
+		m.abandonEntry(e, refusal.Code)
 	case e.refusalCount < min(2, m.config.NodeCount):
 	case refusal.Code == ledger.SubmitSequenceTooHigh: // The ledger would refuse a no-op too.
 		m.emit(Output{Type: OutputReadAccount, Lane: e.Lane})
@@ -194,7 +198,7 @@ func (m *Machine) applyRefusal(e *entry, node int, refusal *api.Refusal, height 
 		m.emit(Output{Type: OutputFailed, ID: e.ID, Code: refusal.Code})
 		if refusal.Code == ledger.SubmitInsufficientFunds {
 			for _, replaced := range e.lane.listSlot(e.Sequence) {
-				m.gaps[replaced] = true
+				m.addGap(replaced)
 			}
 		}
 	case !e.wasAdmitted || height-min(height, e.refusalHeight) >= m.config.RefusalBlocksMax || height < e.refusalHeight:

@@ -21,6 +21,9 @@ const STALL_FACTOR_MAX = 32;
 const UNCONFIRMED_TIMEOUT_MS = 30_000;
 /** A longer run of unused sequence numbers comes from a node's false answer. */
 const GAP_LENGTH_MAX = 1000;
+/** An unpaid gap is retried after this time for each one that there is, so that hundreds do not block the event loop. */
+const GAP_RETRY_DELAY_MS = 10;
+const GAP_RETRY_DELAY_MS_MAX = 10_000;
 
 /** After these refusals another transaction has the sequence number. */
 export const SEQUENCE_TAKEN_CODES = ["sequence_consumed", "sequence_conflict"];
@@ -45,6 +48,8 @@ interface Entry extends Delivery {
   link?: Link;
   /** The earliest time of its next attempt, while it waits for one. */
   dueMs: number;
+  /** The entries with its lane and sequence number, which share this array. Each step reads it for every waiting entry. */
+  slot: Entry[];
   /** That of the machine when it was sent, so that concurrent failures count as one attempt. */
   failureCount: number;
   /** Whether a node has admitted it, or has left it unanswered. */
@@ -169,9 +174,13 @@ export class DeliveryMachine {
   #addEntry(delivery: Delivery): void {
     if (this.#entries.has(delivery.id)) return;
     const counters = { retryCount: 0, refusalCount: 0, failureCount: 0, stallFactor: 1 };
-    const entry: Entry = { ...delivery, ...counters, stage: "sending", mayBeHeld: delivery.isResumed, dueMs: 0 };
-    const lane = this.#getLane(entry.lane);
-    lane.splice(lane.findLastIndex(({ sequence }) => sequence <= entry.sequence) + 1, 0, entry);
+    const lane = this.#getLane(delivery.lane);
+    const previousIndex = lane.findLastIndex(({ sequence }) => sequence <= delivery.sequence);
+    const previous = lane[previousIndex];
+    const slot = previous?.sequence === delivery.sequence ? previous.slot : [];
+    const entry: Entry = { ...delivery, ...counters, slot, stage: "sending", mayBeHeld: delivery.isResumed, dueMs: 0 };
+    lane.splice(previousIndex + 1, 0, entry);
+    slot.push(entry);
     this.#entries.set(entry.id, entry);
     this.#schedule(entry, this.#nowMs);
     if (entry.kind === "other") return;
@@ -205,24 +214,57 @@ export class DeliveryMachine {
     for (const entry of this.#timed) {
       if (entry.unconfirmed && entry.unconfirmed.timeMs <= this.#nowMs) this.#reportUnconfirmed(entry);
     }
-    const due = [...this.#waiting].filter((entry) => this.#getSendTimeMs(entry) <= this.#nowMs);
+    const isDue = (entry: Entry): boolean => this.#getSendTimeMs(entry) <= this.#nowMs;
     // The credit is current only once the driver has sent every earlier call.
-    if (due.length === 0) return this.#serveTickets();
+    if (![...this.#waiting].some(isDue)) return this.#serveTickets();
+    this.#consolidateUnpaidLanes();
+    const due = [...this.#waiting].filter(isDue);
     // An entry avoids the node that has failed it last, which others may have selected again during a delay.
     const selectNode = ({ failedNode }: Entry): number =>
       (this.node + Number(failedNode === this.node)) % this.config.nodeCount;
     for (const link of this.#links) {
-      const entries = sortEntries(due.filter((entry) => selectNode(entry) === link.node));
-      if (entries.length === 0) continue;
-      if (link.entries.size === 0) link.leaveMs = Infinity;
-      link.deadlineMs = Math.min(getDeadlineMs(link), this.#computeDeadlineMs(this.config.getResponseMs(link.node)));
-      for (const entry of entries) {
-        this.#detach(entry);
-        [entry.link, entry.failureCount] = [link, this.#failureCount];
-        link.entries.add(entry);
-      }
-      this.#outputs.push({ type: "send", node: link.node, ids: entries.map(({ id }) => id) });
+      this.#sendEntries(link, sortEntries(due.filter((entry) => selectNode(entry) === link.node)));
     }
+    this.#consolidateUnpaidLanes(); // A blocked entry may just have been sent.
+  }
+
+  #sendEntries(link: Link, entries: Entry[]): void {
+    if (entries.length === 0) return;
+    if (link.entries.size === 0) link.leaveMs = Infinity;
+    link.deadlineMs = Math.min(getDeadlineMs(link), this.#computeDeadlineMs(this.config.getResponseMs(link.node)));
+    for (const entry of entries) {
+      this.#detach(entry);
+      [entry.link, entry.failureCount] = [link, this.#failureCount];
+      link.entries.add(entry);
+    }
+    this.#outputs.push({ type: "send", node: link.node, ids: entries.map(({ id }) => id) });
+  }
+
+  /**
+   * Sends the entries of each lane to the node of its findBlockedEntry. Only a no-op returns to the node that has failed
+   * it last, because a second node must confirm any other refusal.
+   */
+  #consolidateUnpaidLanes(): void {
+    for (const lane of this.#lanes.values()) {
+      const target = findBlockedEntry(lane)?.link;
+      if (!target) continue;
+      const moved = lane.filter((entry) => {
+        if (entry.link === target || entry.inclusionHead !== undefined) return false;
+        if (entry.kind !== "no_op" && entry.failedNode === target.node) return false;
+        return !!entry.link || (this.#waiting.has(entry) && this.#getSendTimeMs(entry) <= this.#nowMs);
+      });
+      for (const link of this.#links) {
+        const released = moved.filter((entry) => entry.link === link);
+        if (released.length > 0) for (const entry of this.#releaseEntries(link, released)) entry.mayBeHeld = true;
+      }
+      this.#sendEntries(target, moved);
+    }
+  }
+
+  /** Reports whether node has the blocked entry of the lane, and entry precedes it. */
+  #blocksUnpaidLane({ kind, lane, sequence }: Entry, node: number): boolean {
+    const blocked = kind === "other" ? findBlockedEntry(this.#getLane(lane)) : undefined;
+    return blocked?.link?.node === node && sequence < blocked.sequence;
   }
 
   #leaveIfSilent(link: Link): void {
@@ -291,6 +333,7 @@ export class DeliveryMachine {
     }
     entry.mayBeHeld = true;
     if (isIncluded) this.#failureCount = 0;
+    else if (entry.kind === "urgent") this.#retryGaps(entry.lane);
     if (isIncluded || stage === "mempool") {
       entry.wasAdmitted = true;
       if (entry.unconfirmed?.reason !== "unproven" && entry.unconfirmed) {
@@ -304,7 +347,7 @@ export class DeliveryMachine {
     if (entry.isPayment) return this.#startVerification(entry, link.node, "executed");
     this.#endEntry(entry, { type: "final", id: entry.id });
     if (entry.kind !== "no_op") return;
-    for (const other of this.#listSlot(entry).filter(({ claimingNode }) => claimingNode === undefined)) {
+    for (const other of entry.slot.filter(({ claimingNode }) => claimingNode === undefined)) {
       if (other.link) this.#releaseEntries(other.link, [other]);
       this.#startVerification(other, link.node, "failed");
     }
@@ -337,7 +380,10 @@ export class DeliveryMachine {
     this.#retryEntry(entry, node);
     if (code === "mempool_full") return;
     if (entry.wasAdmitted) entry.refusalHeight ??= height;
-    if (++entry.refusalCount < Math.min(2, this.config.nodeCount)) return;
+    entry.refusalCount++;
+    // Another gateway's copy would split the lane.
+    if (code === "insufficient_funds" && this.#blocksUnpaidLane(entry, node)) return this.#abandonEntry(entry, code);
+    if (entry.refusalCount < Math.min(2, this.config.nodeCount)) return;
     const refusedBlockCount = height - (entry.refusalHeight ?? height);
     const mayBeFunded = refusedBlockCount >= 0 && refusedBlockCount < this.config.refusalBlocksMax;
     // The ledger would refuse a no-op with a number that is too high as well.
@@ -350,7 +396,17 @@ export class DeliveryMachine {
   #failNoOp(noOp: Entry, code: string): void {
     this.#removeEntry(noOp, { type: "failed", id: noOp.id, code });
     if (code !== "insufficient_funds") return;
-    for (const entry of this.#listSlot(noOp)) this.#gaps.add(entry);
+    for (const entry of noOp.slot) {
+      const delayMs = Math.min(this.#gaps.add(entry).size * GAP_RETRY_DELAY_MS, GAP_RETRY_DELAY_MS_MAX);
+      entry.dueMs = Math.max(entry.dueMs, this.#nowMs + delayMs);
+    }
+  }
+
+  /** Ends the delays of the gaps in lane, because a node now has an urgent entry, ahead of which it may relay no-ops. */
+  #retryGaps(lane: number): void {
+    for (const entry of this.#gaps) {
+      if (entry.lane === lane) entry.dueMs = Math.min(entry.dueMs, this.#nowMs + this.config.retryDelayMs);
+    }
   }
 
   #applyError(link: Link, error: ErrorInput): void {
@@ -381,7 +437,7 @@ export class DeliveryMachine {
       const lacksHistory = entry.unconfirmed?.reason === "no_history" && retryAfterMs === 0;
       const isOld = kind === "lost" && (lacksHistory || (entry.isResumed && !entry.wasAdmitted));
       if (kind === "invalid") this.#applyRefusal(entry, node, code, 0);
-      else if (entry.kind === "no_op" && isUndecided && this.#listSlot(entry).length === 1) {
+      else if (entry.kind === "no_op" && isUndecided && entry.slot.length === 1) {
         this.#failNoOp(entry, "sequence_consumed"); // No call needs its outcome.
       } else if (kind === "postponed" || isOld) this.#retryEntry(entry, node);
       else entries.push(entry);
@@ -503,6 +559,7 @@ export class DeliveryMachine {
     this.#timed.delete(entry);
     if (this.#gaps.delete(entry)) this.#credit.retry();
     this.#getLane(entry.lane).splice(this.#getLane(entry.lane).indexOf(entry), 1);
+    entry.slot.splice(entry.slot.indexOf(entry), 1);
   }
 
   /** Returns entries in order. */
@@ -552,13 +609,8 @@ export class DeliveryMachine {
   #getSendTimeMs(entry: Entry): number {
     const isReplacing = ({ kind, unconfirmed }: Entry): boolean =>
       kind === "no_op" && unconfirmed?.reason !== "no_history";
-    const isReplaced = entry.kind !== "no_op" && this.#listSlot(entry).some(isReplacing);
+    const isReplaced = entry.kind !== "no_op" && entry.slot.some(isReplacing);
     return isReplaced ? Infinity : Math.max(entry.dueMs, this.#retryMs);
-  }
-
-  /** Returns the entries with that lane and sequence number. */
-  #listSlot({ lane, sequence }: Entry): Entry[] {
-    return this.#getLane(lane).filter((other) => other.sequence === sequence);
   }
 
   #getLane(lane: number): Entry[] {
@@ -594,6 +646,20 @@ function sortEntries(entries: Entry[]): Entry[] {
   }
   entries.forEach(({ lane }, index) => (entries[index] = descending.get(lane)?.pop() as Entry));
   return entries;
+}
+
+/**
+ * Returns the first urgent entry that a node follows behind one that was abandoned for lack of funds. A gateway on an EVM
+ * chain then relays most no-ops only ahead of a cancel that it holds, and a relay posts only the consecutive sequence
+ * numbers that it has. So such a lane advances by a few in a block if it is spread over several gateways.
+ */
+function findBlockedEntry(lane: Entry[]): Entry | undefined {
+  const unpaidIndex = lane.findIndex(({ cause }) => cause === "insufficient_funds");
+  if (unpaidIndex < 0) return undefined;
+  return lane.find(
+    ({ kind, link, inclusionHead }, index) =>
+      index > unpaidIndex && kind === "urgent" && link && inclusionHead === undefined,
+  );
 }
 
 function formatSlot({ lane, sequence }: Pick<Delivery, "lane" | "sequence">): string {

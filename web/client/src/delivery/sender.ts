@@ -65,6 +65,8 @@ export class TransactionSender implements LaneFiller {
   /** It has the order of the calls. */
   readonly #queuedCalls = new Set<QueuedCall>();
   #previousNoOp: Promise<unknown> = Promise.resolve();
+  /** The results of signNoOp that have not settled, by lane and sequence number. Each refusal asks for its no-op again. */
+  readonly #pendingNoOps = new Map<string, Promise<unknown>>();
   /** The last result of #readAccount. */
   #account: wire.LedgerAccount | undefined;
   #signatureMs = -Infinity;
@@ -146,14 +148,21 @@ export class TransactionSender implements LaneFiller {
   }
 
   signNoOp(lane: number, sequence: number): Promise<unknown> {
+    const slot = `${lane}:${sequence}`;
+    const pending = this.#pendingNoOps.get(slot);
+    if (pending) return pending;
     const reading = this.#readAccount();
-    return (this.#previousNoOp = Promise.allSettled([this.#previousNoOp, reading]).then(async () => {
-      const contents = this.tracker.listTracked().flatMap(({ content }) => (content.lane === lane ? [content] : []));
+    const signing = Promise.allSettled([this.#previousNoOp, reading]).then(async () => {
+      const contents = this.tracker.listTracked().map(({ content }) => content);
+      const remaining = contents.filter((content) => content.lane === lane && content.sequence >= sequence);
       // The machine may have asked twice, or the transactions that needed the no-op may have ended meanwhile.
-      if (contents.some((content) => content.kind === "no_op" && content.sequence === sequence)) return;
-      if (contents.every((content) => content.sequence < sequence)) return;
+      if (remaining.some((content) => content.kind === "no_op" && content.sequence === sequence)) return;
+      if (remaining.length === 0) return;
       await this.#signAndTrack({ lane, sequence, operations: [], expiryHeight: 0 }, await reading);
-    }));
+    });
+    this.#previousNoOp = signing.finally(() => this.#pendingNoOps.delete(slot));
+    this.#pendingNoOps.set(slot, this.#previousNoOp);
+    return this.#previousNoOp;
   }
 
   async fetchSequence(lane: number): Promise<number> {
