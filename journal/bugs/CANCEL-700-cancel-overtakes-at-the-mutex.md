@@ -9,7 +9,7 @@ In 9 of 30 rounds, between 1 and 376 orders rested after the cancel had succeede
 
 **Fix:** A call first pushes itself on a lock-free stack. Whoever holds the mutex next numbers all calls on it in that order. The same 30 rounds then left no order open, twice.
 
-**What remains:** Goroutines that a program starts at almost the same time have no order. Without the wait for each method's start, the Go scheduler often began the cancel before hundreds of orders, and the garbage collector held up to 107 more at their first allocations.
+**What remains:** Goroutines that a program starts at almost the same time have no order. Without the wait for each method's start, the Go scheduler often began the cancel before hundreds of orders, and the garbage collector held up to 107 more at their first allocations (at most 2 with `GOGC=off`).
 Either cause can explain the 98 orders. `docs/go-client.md` now says when a call counts as earlier.
 
 **Cost:** One compare-and-swap and one small allocation for each call.
