@@ -24,6 +24,7 @@ On the test's virtual machine a new huge page can take over 20 ms. A growing hea
 | A rate of bytes and one allocation | 2 | 2.7 and 3.6 GiB | Both failed |
 | Also no queue after the end | 2 | 2.3 GiB | Both failed, with a load average of up to 400 |
 | Final | 7 | 2.1 GiB | 4 passed |
+| Later, with the prefault, on a busy machine | 3 | Not sampled | 1 passed. At 200,000 quotes a second, two more runs had an update over 4 s late. |
 | Final, with an address for each maker | 4 | 2.1 GiB | 1 passed |
 | Final, without subscribers | 6 | 1.7 GiB | Five had no failure. One failed in the same way: 7 of 60 reads, and an update 6.6 s late. |
 
