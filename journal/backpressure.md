@@ -98,3 +98,14 @@ The price was that a real lag just after a fork was limited up to 1.5 s later, a
 
 So there are now two limits. One follows the whole lag, falls by a quarter in each block from the fourth missed one, and ends as soon as no batch is that late.
 The other ignores what forks explain, and rises slowly, as before. Without forks they fall together, so nothing changes. A block in which signers still replay a fork had room, so the promise does not allow excusing it.
+
+The cost is not established. These runs had the peak load and forks in 5% of the blocks, on 14 cores of a busy machine. Each pair ran alternately, and a star marks a run whose generator fell behind.
+
+| Build | Order p99, s | Failed calls of 393,343 |
+|---|---|---|
+| Forks excuse blocks | 0.7; 1.1 | 0; 0 |
+| One limit without the excuse | 11.8*; 10.8* | 11,626; 13,410 |
+| Forks excuse blocks | 9.1*; 5.6*; 1.1* | 7,774; 43; 0 |
+| Two limits, which is in use | 11.8*; 0.9; 6.0* | 28,142; 0; 470 |
+
+At a load average over 200, two more runs with two limits had 45 and 13 s, around one with 17 s before. With starved signers and no forks, the excuse has no effect, but the withdrawal p99 was 4.2 and 6.0* s with it and 6.4 and 10.6* s without. That shows the noise.
