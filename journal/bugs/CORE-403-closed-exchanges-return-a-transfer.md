@@ -14,3 +14,5 @@
 | Let the deriver mark a transfer whose sender has logged a batch | It changes the frozen derivation, and an open exchange would refund what it now credits. |
 
 **Bound:** One batch every 30 s for each exchange, which any stranger can also cause with dust. It ends when either exchange's signers stop. No coin is lost that a fix would save: ending the cycle leaves the transfer in one custody.
+
+**Test:** `TestExpectedFailureClosedExchangeReturnsNoRefundWithoutAMemo` shows one half of the cycle in the state machine. No two exchanges were run on one chain.

@@ -7,3 +7,4 @@
 - **Fix:** The command lists each round of holders once. After a refusal it takes the next sequence number, and removes the holders that the blocks since then have paid. That replaces the smaller batches.
 - **Cost:** It reads those blocks. It still ends after 10 consecutive refusals without a new account, but another transfer must now arrive in the short time between reading the sequence number and submitting.
 - **Test:** `TestCreateAccountsPaysEachHolderOnceIfTheFundingKeySendsATransferDuringEveryListing` replaces the expected failure and the test of the smaller batches. The tester's timing was not repeated.
+  `TestExpectedFailureCreateAccountsOutlastsATransferBeforeEachSubmission` shows what remains.

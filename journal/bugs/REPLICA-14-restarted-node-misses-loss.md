@@ -39,3 +39,4 @@ It skips the walk if it knows of no later epoch and the endpoint's header matche
 **Its test:** `TestNodeComparesSkippedHeadsAfterARestartWhateverTheEpochs`. The proxy of the fourth fix's test now also withholds `/v1/headers`.
 
 **What remains:** Until an endpoint answers, the node follows the new branch. Waiting was the second fix's regression. With a reused epoch, a mirror of the lost branch satisfies the shortcut.
+`TestExpectedFailureNodeWithoutTheLedgersHeadersSkipsNoLostBlock` shows the first case.

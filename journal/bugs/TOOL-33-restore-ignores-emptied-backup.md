@@ -56,5 +56,5 @@ If 0.5.0 had run on the directory after this release, the outdated record also s
 - **Fix:** Without a current record, a restore accepts a directory's end only if its newest log ends in the trailer, and is one that Pebble's manifest still needs. Otherwise it asks for `--last-height`, and names the value.
   A flushed log that is kept for reuse therefore no longer stands in for a deleted one. The search for later records is deleted, and with it [TOOL-50](TOOL-50-imitated-log-trailer.md).
 - **Cost:** A killed mirror of an earlier release, or a file-by-file copy of one of its running directories, needs that flag although nothing is damaged. The runbook stops the mirror first.
-- **What remains, by reading:** A kill between the start of a new log and the flush of the previous one, followed by the deletion of the new log.
+- **What remains:** A kill between the start of a new log and the flush of the previous one, followed by the deletion of the new log. `TestExpectedFailureUnflushedLogDoesNotReplaceADeletedOne` shows it.
 - **Tests:** `TestRestoreFailsForTheTruncatedLogOfAnEarlierRelease` replaces the expected failure. Also `TestFlushedLogDoesNotReplaceADeletedOne`.

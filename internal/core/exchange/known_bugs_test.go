@@ -41,3 +41,12 @@ func TestExpectedFailureSmallAskTriggersNoLargeStop(t *testing.T) {
 	network.applyValid(network.NewOperations(adversary, newLimitOrder(1, protocol.Sell, 3_800, unit)))
 	require.ExpectedFailure(t, "CORE-401", network.countBlocksUntilTrigger(getNoTransactions) == 1)
 }
+
+// On an EVM chain, a closed predecessor's refund arrives as a token transfer, which has no memo.
+func TestExpectedFailureClosedExchangeReturnsNoRefundWithoutAMemo(t *testing.T) {
+	genesis, predecessor := newClosingGenesis(), replaytest.TraderAddress(9)
+	genesis.Predecessors = []ledger.Address{predecessor}
+	network := startPayingNetwork(t, genesis)
+	block := network.applyUnchecked(network.NewDeposit(predecessor, replaytest.USD, unit, ""))
+	require.ExpectedFailure(t, "CORE-403", block.Rejections[0].Reason == protocol.ReasonVenueClosed)
+}

@@ -1,0 +1,32 @@
+package launch
+
+import (
+	"context"
+	"testing"
+
+	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
+	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
+	"github.com/kaldera-market/kaldera/protocol"
+)
+
+// competingLedger calls sendTransfer before each submission.
+type competingLedger struct {
+	ledgerapi.Client
+	sendTransfer func()
+}
+
+func (l competingLedger) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) ([]ledger.SubmitResult, error) {
+	l.sendTransfer()
+	return l.Client.SubmitTransactions(ctx, transactions...)
+}
+
+func TestExpectedFailureCreateAccountsOutlastsATransferBeforeEachSubmission(t *testing.T) {
+	f := newLaunchFixture(t)
+	f.tokens = append(f.tokens, protocol.Allocation{Owner: ledger.Address{9}, Balances: f.tokens[0].Balances})
+	genesis := require.Value(f.assemble()).Genesis
+	f.options.FundingKey = replaytest.TraderKey(1)
+	f.options.Ledger = competingLedger{f.Client, func() { f.submitPayment(bob, alice, f.options.FundingKey) }}
+	require.ExpectedFailure(t, "OPS-260", isSequenceTaken(f.createHolderAccounts(genesis)))
+}
