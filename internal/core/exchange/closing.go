@@ -16,6 +16,8 @@ const (
 	sweepQueueLengthMax = 2 * ledger.TransfersPerBlockMax
 	// lateRefundIntervalMs spaces the batches of late refunds. Each costs the operators gas, or a successor one of its blocks.
 	lateRefundIntervalMs = 30 * ledger.SecondMs
+	// lateQueueCapacityMin replaces a smaller PayoutQueueMax for late refunds, so that one block cannot fill the queue before a batch is due.
+	lateQueueCapacityMin = 2 * ledger.TransfersPerBlockMax
 )
 
 // closeAllOrders precedes the operations of the block. From the first block of a closing on, every market is halted.
@@ -96,7 +98,8 @@ func (x *executor) canRefundLateDeposit(transfer *ledger.Transfer, coin protocol
 	if memo, err := protocol.ParsePayoutMemo(transfer.Memo); !x.rules.RefundsLateDeposits || (err == nil && memo.Kind == protocol.DepositRefund) {
 		return false
 	}
-	return transfer.Amount >= x.payoutCapacity.computePrice(x.outbox.CountLateRefunds(), x.catalog.Assets[coin].WithdrawalMin)
+	queueCapacity := newPayoutCapacity(max(x.parameters[protocol.PayoutQueueMax], lateQueueCapacityMin))
+	return transfer.Amount >= queueCapacity.computePrice(x.outbox.CountLateRefunds(), x.catalog.Assets[coin].WithdrawalMin)
 }
 
 // areLateRefundsDue holds first in the block of the last other payment, so that the refunds can execute before operators stop their nodes.

@@ -84,18 +84,22 @@ func (n *testNetwork) newDustDeposits(count int) (deposits []ledger.IncludedTran
 	return deposits
 }
 
-// CORE-400: dust takes every slot that custody leaves.
+// CORE-400: dust takes every slot that custody leaves. LARGE-700: one block's transfers can exceed half of payout_queue_max.
 func TestDustCannotFillTheQueueOfLateRefundsWhileItsBatchesExecute(t *testing.T) {
-	genesis := newClosingGenesis()
-	genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = 4*ledger.TransfersPerBlockMax, unit
-	network := startPayingNetwork(t, genesis)
-	network.settleUntil(registry.StageClosed)
-	for range 3 * lateRefundIntervalBlocks {
-		batches, freeSlots := network.includeOutstandingBatches(), ledger.TransfersPerBlockMax
-		for index := range batches {
-			freeSlots -= batches[index].CountTransfers()
+	for _, queueMax := range []uint64{1, 400, 900, 1_000, 2_000} {
+		genesis := newClosingGenesis()
+		genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = queueMax, unit
+		network := startPayingNetwork(t, genesis)
+		network.settleUntil(registry.StageClosed)
+		// With full blocks of dust, these bring the queue to its longest length at which no batch is due.
+		network.applyUnchecked(network.newDustDeposits(int(queueMax-1) / 2 % ledger.TransfersPerBlockMax)...)
+		for range 3 * lateRefundIntervalBlocks {
+			batches, freeSlots := network.includeOutstandingBatches(), ledger.TransfersPerBlockMax
+			for index := range batches {
+				freeSlots -= batches[index].CountTransfers()
+			}
+			require.Equal(t, freeSlots, len(network.applyUnchecked(append(batches, network.newDustDeposits(freeSlots)...)...).Queued))
 		}
-		require.Equal(t, freeSlots, len(network.applyUnchecked(append(batches, network.newDustDeposits(freeSlots)...)...).Queued))
 	}
 }
 

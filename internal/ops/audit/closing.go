@@ -61,7 +61,8 @@ func (a *Auditor) auditClosing(events *event.Block) {
 func (a *Auditor) bookLostDeposit(sender ledger.Address, coin protocol.AssetID, transfer *ledger.Transfer) {
 	a.Closing.LostAmounts[coin] += transfer.Amount
 	memo, err := protocol.ParsePayoutMemo(transfer.Memo)
-	isRefund, isQueueFull := err == nil && memo.Kind == protocol.DepositRefund, a.Closing.LateCount >= a.getRegistry().GetParameter(protocol.PayoutQueueMax)
+	isRefund := err == nil && memo.Kind == protocol.DepositRefund
+	isQueueFull := a.Closing.LateCount >= max(a.getRegistry().GetParameter(protocol.PayoutQueueMax), 2*ledger.TransfersPerBlockMax)
 	if a.getRegistry().Rules().RefundsLateDeposits && !isRefund && !isQueueFull {
 		a.addViolation(PromiseDeposits, "the deposit of %s from %s was not refunded, although only %d late refunds are unpaid",
 			a.formatAmount(coin, transfer.Amount), sender, a.Closing.LateCount)
