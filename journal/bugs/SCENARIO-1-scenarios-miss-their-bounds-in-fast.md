@@ -1,6 +1,6 @@
-# SCENARIO-1: `all-failures` and `lagging-nodes` miss their bounds in `fast` (open)
+# SCENARIO-1: `all-failures` and `lagging-nodes` miss their bounds in `fast` (open for `all-failures`)
 
-**Found by:** A model that ran [every scenario in `fast`](../profiles.md#every-scenario-in-fast). No promise broke in these two runs, and no bound was changed.
+**Found by:** A model that ran [every scenario in `fast`](../profiles.md#every-scenario-in-fast). No promise broke in these two runs.
 
 ## `all-failures`
 
@@ -18,8 +18,15 @@ Three changes were built, and measured in the outbox's test harness. Only one me
 
 ## `lagging-nodes`
 
-With 25 nodes, 15 consecutive blocks paid nothing, and the bound is 12. By reasoning, the bound is converted wrongly: one block without a payout in `standard` puts payments 6 s apart, which is 23 such blocks in `fast`.
-Slow signers pay batches that were sealed 12 blocks apart at a distance of 18. Meeting 12 needs a suspension after about 3 s instead of 6 s, so a brief network delay would suspend healthy signers.
+With 25 nodes, 15 consecutive blocks paid nothing, and the bound was 12. That bound was converted wrongly, and is now 23. In `standard` it is still 1. Two models derived it, and the second also from the trace:
+
+1. `stall_blocks_max` counts the blocks between payments, so n converts to (n + 1) × 12 − 1, which is 23. Slow signers pay batches that were sealed 12 blocks apart at a distance of 18, which gives 17.
+2. In `standard`, a bound of 1 passes every gap of up to 6 s between payments and fails every gap from 9 s on. In `fast`, 23 passes up to 6 s and fails from 6.25 s on, so it is no looser. 12 allowed only 3.25 s.
+   The trace has its withdrawals in the first two of each 12 blocks, so up to 12 blocks lie between their batches. A needed signer takes 375 ms for each, or 4.5 s.
+   That is 18 intervals, or 19 across a block's boundary, so a correct system shows 17 or 18 until the suspension.
+
+A run with 25 nodes, `--lockstep` and `--block-interval 150ms` then showed 18, and met every other expectation. One earlier run under rules version 5 had 26, which is unexplained and would still fail.
+`TestStretchedStallBoundKeepsTheTimeBetweenPayments` holds the conversion.
 
 ## Other runs under rules version 6
 

@@ -16,7 +16,7 @@ var blockCountedScenarios = []string{
 }
 
 // delayMetrics count blocks that a fault delays.
-var delayMetrics = []string{metricWithdrawalLatency, metricRefundLatency, metricStallBlocks, metricResumeBlocks}
+var delayMetrics = []string{metricWithdrawalLatency, metricRefundLatency, metricResumeBlocks}
 
 // stretchTrace converts a trace of the standard profile to profile, in which it lasts equally long. Each block becomes
 // several: the first has its faults, and all share its trading.
@@ -79,7 +79,11 @@ func stretchControl(op workload.Op, control workload.Control, scale uint64) *wor
 		control.DelayMs /= scale // It applies to each block.
 	case workload.OpExpect:
 		control.FromBlock = stretchHeight(control.FromBlock, scale)
-		if control.Max != nil && slices.Contains(delayMetrics, control.Metric) {
+		switch {
+		case control.Max == nil:
+		case control.Metric == metricStallBlocks: // It counts the blocks between two payments, which are Max + 1 intervals apart.
+			control.Max = new((*control.Max+1)*scale - 1)
+		case slices.Contains(delayMetrics, control.Metric):
 			control.Max = new(*control.Max * scale)
 		}
 	}

@@ -25,3 +25,16 @@ func TestStretchedTraceKeepsItsDurations(t *testing.T) {
 		}
 	}
 }
+
+// SCENARIO-1: one block without a payout puts two payments 6 s apart, which is 24 intervals of the fast profile.
+func TestStretchedStallBoundKeepsTheTimeBetweenPayments(t *testing.T) {
+	const standard = `{"op":"genesis","traders":1,"balances":{},"bonds":["1"]}
+{"block":1,"op":"expect","metric":"stall_blocks_max","from_block":1,"max":1}`
+	for profile, expected := range map[ledger.Profile]string{ledger.ProfileStandard: `"max":1}`, ledger.ProfileFast: `"max":23}`} {
+		var encoded strings.Builder
+		require.NoError(t, stretchTrace(require.Value(workload.DecodeTrace("standard", []byte(standard))), profile).Encode(&encoded))
+		if !strings.Contains(encoded.String(), expected) {
+			t.Errorf("the trace of %s lacks %s:\n%s", profile, expected, &encoded)
+		}
+	}
+}
