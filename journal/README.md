@@ -193,6 +193,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-calls.md](review-calls.md): an independent test of the fixes to the clients' calls, the trader stream and the relay fees
 - [review-bids.md](review-bids.md): an independent test of the large bids, token corrections, predecessors and the deletions for 0.4.0
 - [review-cancels.md](review-cancels.md): an independent test of the later fixes to cancels and deadlines
+- [review-large-bids.md](review-large-bids.md): an independent test of large bids at a stale price, in a rotation and at the activation, of late refunds and of pacing
 - [client-cases.md](client-cases.md): one table of calls for both clients, both transports and both ledgers
 - [promise-check-lifecycle.md](promise-check-lifecycle.md): other clients and the operators' procedures in the promise check
 - [review-connector-lists.md](review-connector-lists.md): an independent test of the connector's cancels, lists and network check
