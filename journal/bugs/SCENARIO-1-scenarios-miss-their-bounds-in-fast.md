@@ -25,7 +25,7 @@ With 25 nodes, 15 consecutive blocks paid nothing, and the bound was 12. That bo
    The trace has its withdrawals in the first two of each 12 blocks, so up to 12 blocks lie between their batches. A needed signer takes 375 ms for each, or 4.5 s.
    That is 18 intervals, or 19 across a block's boundary, so a correct system shows 17 or 18 until the suspension.
 
-A run with 25 nodes, `--lockstep` and `--block-interval 150ms` then showed 18, and met every other expectation. One earlier run under rules version 5 had 26, which is unexplained and would still fail.
+A run with 25 nodes, `--lockstep` and `--block-interval 150ms` then showed 18, and one with 10 nodes in real time 17. Both still had the bound 12, and met every other expectation. One earlier run under rules version 5 had 26, which is unexplained and would still fail.
 `TestStretchedStallBoundKeepsTheTimeBetweenPayments` holds the conversion.
 
 ## Other runs under rules version 6
