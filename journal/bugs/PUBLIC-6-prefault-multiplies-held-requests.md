@@ -10,7 +10,7 @@
 
 **Failed attempt:** A bound of 256 MiB came from one run with a goal of 218, and failed in one of two runs. The goal depends on when the last collection ran.
 
-**Cost:** A heap with a goal of 128 to 384 MiB takes its up to 192 faults under load again. At the peak load on 14 cores of a busy machine, alternate runs had a withdrawal p99 of 1.8; 6.9; 4.7 s with this bound, and 2.6; 1.0 s with the old one. That noise would hide any cost.
+**Cost:** A heap with a goal of 128 to 384 MiB takes its up to 192 faults under load again. At the peak load on 14 cores of a busy machine, alternate runs had a withdrawal p99 of 1.8; 6.9; 4.7 s with this bound, and 2.6; 1.0; 11.1 s with the old one. The generator fell behind in all three runs with this bound, so a cost is neither shown nor excluded.
 
 **What remains:** Above that goal, whatever clients hold still raises the claim, by at most 1 GiB. Any traffic would fill the same memory with garbage.
 
