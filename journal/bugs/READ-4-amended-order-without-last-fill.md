@@ -8,14 +8,11 @@
 
 **Fix:** Both come from `iterateFills`.
 
-An outcome from a gateway's recent blocks takes the fill from the history. If the history is one block behind, the outcome waits for it, at most until the transaction is final.
-A history that is further behind delays nothing, and the field is then absent, as the API documents for a history that lacks a block.
-It can also be absent from the first line that replaces an outcome after a fork, because that line cannot wait.
-A first version reported the stage `mempool` during the wait, which made the stream's test fail once in 30 runs. The wait now reports nothing.
+**Cost:** An outcome from a gateway's recent blocks still has no `last_fill` for an amendment. Lookups and lists have it.
 
-**Cost:** The amendment of a partly filled order reads the history, and arrives on the trader stream as JSON. With 20 such orders and 1,000 amendments on a local `fast` network, the median time to inclusion was 250 ms before and after,
-and the outcomes with `last_fill` went from 0 to 1,000. The cost at a gateway's full load was not measured.
+**A failed attempt:** That outcome read the fill from the history, waited one block for it, and arrived on the trader stream as JSON. It gave 1,000 of 1,000 outcomes the field when each order had at most 50 amendments.
+It caused [FILL-700](FILL-700-amendments-use-up-reads.md), and was reverted. The gateway's blocks and the exchange's state do not have an earlier fill, so a cheap fix needs a new record that carries it from one amendment to the next.
 
-**Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`, and `TestOutcomeOfAnAmendmentHasTheLastFill`, which was the expected failure.
+**Test:** `TestDetailsOfAnAmendedOrderCountTheRecordsThatTheyScan`, and `TestExpectedFailureOutcomeOfAnAmendmentHasTheLastFill`.
 
 **A changed browser test:** `orders.test.ts` expected no mark on a fill that was not yet final, because the amended order had lost its `last_fill`. It now expects the mark, and the same row two blocks later.

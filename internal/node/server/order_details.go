@@ -50,8 +50,8 @@ func (r *historyReader) renderOrder(order history.Order, input DetailsInput) api
 	var totals render.FillTotals
 	filled := order.Quantity - order.Remaining
 	for fill := range r.iterateFills(order, block.Height, 1000) {
-		if totals.Quantity == 0 && !r.mayLackLaterFill(order, fill) {
-			rendered.LastFill = new(r.RenderInclusion(fill.Origin))
+		if totals.Quantity == 0 {
+			rendered.LastFill = r.renderLastFill(order, fill)
 		}
 		totals.AddFill(fill)
 	}
@@ -166,30 +166,22 @@ func (r *historyReader) countDetailRecords(recordCount int) {
 	r.chargeSearch(r.detailFillCount/detailFillsPerCost - paidCost)
 }
 
-// findLastFill renders the result of findLastFillOrigin.
+// findLastFill returns nil if order has no fill, or if history lacks its fills or a block that may hold a later one.
 func (r *historyReader) findLastFill(order history.Order) *api.Inclusion {
-	if origin := r.findLastFillOrigin(order); origin != nil {
-		return new(r.RenderInclusion(*origin))
-	}
-	return nil
-}
-
-// findLastFillOrigin returns nil if order has no fill, or if history lacks its fills or a block that may hold a later one.
-func (r *historyReader) findLastFillOrigin(order history.Order) *history.Origin {
 	for fill := range r.iterateFills(order, 0, 1) {
-		if r.mayLackLaterFill(order, fill) {
-			break
-		}
-		return &fill.Origin
+		return r.renderLastFill(order, fill)
 	}
 	return nil
 }
 
-// mayLackLaterFill reports whether a missing block may hold a fill of order after fill, the newest that history has.
-func (r *historyReader) mayLackLaterFill(order history.Order, fill history.Fill) bool {
-	return slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
+// renderLastFill returns the block of fill, the newest that history has of order, unless a missing block may hold a later one.
+func (r *historyReader) renderLastFill(order history.Order, fill history.Fill) *api.Inclusion {
+	if slices.ContainsFunc(r.view.GetCoverage(history.ClassTrades).Missing, func(missing api.HeightRange) bool {
 		return missing.To > fill.Height && max(missing.From, fill.Height+1) <= cmp.Or(order.Height, r.asOf.Height)
-	})
+	}) {
+		return nil
+	}
+	return new(r.RenderInclusion(fill.Origin))
 }
 
 // findEviction returns the limit before and after the block that caused a limit refund, and nil for any other payout.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -173,17 +174,17 @@ func readFilledValueBehindOtherFills(t *testing.T, amendmentCount int) (filledVa
 	return filledValue
 }
 
-func TestOutcomeOfAnAmendmentHasTheLastFill(t *testing.T) {
+// A search for the order's last fill would read each earlier amendment, and use up the limits of the client's reads.
+func TestOutcomeOfAnAmendmentCostsNoHistoryRecords(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		n.server.gateway.Activate()
 		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9_000_000, ""), n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 5_000)))
-		fillHeight := n.publishBlock(n.NewOperations(buyer, newOrder(1, protocol.Buy, 4_000, 1_000))).Height
-		amendment := signSellerOperation(1, newAmendment(1, 5_000))
-		response := n.startSubmission(api.StageIncluded, amendment)
-		readNext[api.SubmissionUpdate](response)
-		n.publishSigned(amendment)
-		amended := readNext[api.SubmissionUpdate](response).Transactions[0].Outcome.Operations[0].Order
-		listed, _ := n.readDetails()
-		require.Equal(t, []any{"1.000", fillHeight}, []any{amended.Filled, listed.LastFill.Height})
-		require.Equal(t, listed.LastFill, amended.LastFill)
+		n.publishBlock(n.NewOperations(buyer, newOrder(1, protocol.Buy, 4_000, 1_000)))
+		amendment := n.NewOperations(seller, newAmendment(1, 5_000))
+		n.publishBlock(amendment)
+		synctest.Wait()
+		response := n.startRequest(fmt.Sprintf("/v1/submissions/%s?until=included", computeID(amendment)), nil)
+		require.Equal(t, "1.000", readNext[api.SubmissionUpdate](response).Transactions[0].Outcome.Operations[0].Order.Filled)
+		require.Equal(t, 0, getDebtRecords(n.server.work))
 	})
 }

@@ -43,16 +43,6 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 		return postponeOutcome(current), nil
 	}
 	if outcome, found := s.gateway.Outcomes.Find(current.id); found {
-		if slices.ContainsFunc(outcome.Effects, outcomes.Effect.LacksLastFill) {
-			// The history follows the index closely. One that does not delays the outcome only until a later block.
-			// No wait may leave a due first update without a stage, or keep an outcome that a fork has replaced.
-			mayWait := (current.stage != "" || !current.isFirstUpdateDue) && current.outcomeBlockHash.IsZero()
-			if mayWait && outcome.Height == outcome.Head.Height && s.getHistoryHeight() == outcome.Height-1 {
-				current.isPolled = true
-				return nil, nil
-			}
-			s.addLastFills(ctx, &outcome)
-		}
 		if progress := s.renderIndexedProgress(current.id, &outcome); progress != nil {
 			return progress, nil
 		}
@@ -75,29 +65,6 @@ func (s *Server) findProgress(ctx context.Context, current *transactionWait) (*a
 			"transaction %s or another one has consumed its sequence number in a block that the ledger has pruned; use another node", current.id)
 	}
 	return progress, err
-}
-
-// addLastFills sets each missing Effect.LastFill of outcome that the history has. outcome stays valid without them.
-func (s *Server) addLastFills(ctx context.Context, outcome *outcomes.Outcome) {
-	effects := slices.Clone(outcome.Effects)
-	err := s.history.Read(func(view *history.View) {
-		if block, found := view.FindBlock(outcome.Height); !found || block.BlockHash != outcome.Including.BlockHash {
-			return
-		}
-		reader := &historyReader{view: view, asOf: api.AsOf{Height: outcome.Height}, server: s}
-		reader.chargeSearchesTo(ctx)
-		for index, effect := range effects {
-			if effect.LacksLastFill() {
-				order := *effect.Order
-				order.Height = outcome.Height // The history may be on another branch above it, where the index has seen no fill.
-				effects[index].LastFill = reader.findLastFillOrigin(order)
-			}
-		}
-		s.work.chargeWork(getClient(ctx), view.CountReadRecords())
-	})
-	if err == nil {
-		outcome.Effects = effects
-	}
 }
 
 // renderIndexedProgress returns nil if only the history can describe outcome as of one block.

@@ -537,16 +537,3 @@ func TestTraderStreamOverAWebSocket(t *testing.T) {
 	require.Equal(t, websocket.StatusProtocolError, websocket.CloseStatus(err))
 	require.ErrorContains(t, err, "request kind is 9")
 }
-
-func TestStreamedAmendmentOfAPartlyFilledOrderHasTheLastFill(t *testing.T) {
-	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
-		s, amendment := n.openSession(t), signSellerOperation(1, newAmendment(1, 5_000))
-		n.publishBlock(n.NewDeposit(buyer, replaytest.Coin, 9_000_000, ""), n.NewOperations(seller, newOrder(1, protocol.Sell, 4_000, 5_000)))
-		fillHeight := n.publishBlock(n.NewOperations(buyer, newOrder(1, protocol.Buy, 4_000, 1_000))).Height
-		s.submit(0, amendment)
-		n.publishSigned(amendment)
-		time.Sleep(time.Second)
-		progress := decodeProgress(t, s.expectStatements("1:json-included")[0])
-		require.Equal(t, fillHeight, progress.Outcome.Operations[0].Order.LastFill.Height)
-	})
-}

@@ -52,11 +52,6 @@ type Effect struct {
 	Payment *history.Origin
 }
 
-// LacksLastFill reports whether e has an open order with a fill that only the history can name, as after an amendment.
-func (e Effect) LacksLastFill() bool {
-	return e.hasOpenOrder() && e.LastFill == nil && computeFilledQuantity(e.Order) > 0
-}
-
 // block is the transactions of one block.
 type block struct {
 	// These fields are those of history.Records, whose other lists would take far more memory.

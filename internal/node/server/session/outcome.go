@@ -58,9 +58,6 @@ func (b *updateBuilder) convertOutcome(outcome *outcomes.Outcome, transaction *f
 		if effect.Order != nil && effect.Order.TriggerPrice != 0 { // A cancel or a replacement names only its id.
 			return traderstream.Outcome{}, false
 		}
-		if effect.LacksLastFill() { // A compact outcome can name a fill only in its own block.
-			return traderstream.Outcome{}, false
-		}
 		converted.Reason = b.defineReason(operation.Reason)
 		if ladder := operation.Ladder; ladder != nil {
 			converted.Form, converted.FirstID, converted.ClosedCount, converted.Quotes = traderstream.FormQuotes, ladder.FirstID, uint64(ladder.ClosedCount), ladder.Outcomes
