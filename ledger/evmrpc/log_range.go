@@ -58,11 +58,11 @@ func (c *Client) ListFilteredLogs(ctx context.Context, firstNumber, lastNumber u
 	}
 	blockCount, successCount := lastNumber-firstNumber+1, 0
 	for endNumber := lastNumber + 1; endNumber > firstNumber; {
-		blockLogs, err := c.listReceiptLogs(ctx, endNumber-1)
+		lists, blockLogs, err := c.readBlock(ctx, endNumber-1, filters)
 		if err != nil {
 			return nil, err
 		}
-		lists, readCount := slices.Repeat([][]Log{blockLogs}, len(filters)), uint64(1)
+		readCount := uint64(1)
 		if sentinelIndex := slices.IndexFunc(blockLogs, func(entry Log) bool { return len(entry.Topics) >= topicCount }); sentinelIndex >= 0 {
 			for blockCount = min(blockCount, endNumber-firstNumber); blockCount > 1; blockCount, successCount = blockCount/2, 0 {
 				if rangeLists, isComplete := c.requestRange(ctx, endNumber-blockCount, blockLogs[sentinelIndex], filters); isComplete {
@@ -94,29 +94,43 @@ func (h *bloomHeader) hasNoLogs() bool {
 	return len(h.LogsBloom) > 0 && !slices.ContainsFunc(h.LogsBloom, func(bits byte) bool { return bits != 0 })
 }
 
-// listReceiptLogs returns every log of the canonical block with number. It names the block by its hash, so a backend that lacks it fails.
-func (c *Client) listReceiptLogs(ctx context.Context, number uint64) (logs []Log, err error) {
+// readBlock returns a superset of the logs of each filter in the canonical block with number, and all its logs if the endpoint has
+// served its receipts. It names the block by its hash, so a backend that lacks it fails.
+func (c *Client) readBlock(ctx context.Context, number uint64, filters []LogFilter) (lists [][]Log, blockLogs []Log, err error) {
 	err = c.Retry(ctx, func() error {
+		lists = make([][]Log, len(filters))
 		header, err := getOptional[bloomHeader](ctx, c, "block", "eth_getBlockByNumber", Quantity(number), false)
 		if err != nil || header.hasNoLogs() {
 			return err
 		}
-		receipts, err := getOptional[[]Receipt](ctx, c, "the list of receipts of block", "eth_getBlockReceipts", header.Hash)
-		if err != nil {
-			return err
+		if blockLogs = c.requestReceiptLogs(ctx, header.Hash); len(blockLogs) > 0 {
+			lists = slices.Repeat([][]Log{blockLogs}, len(filters))
+			return nil
 		}
-		for _, receipt := range *receipts {
-			logs = append(logs, receipt.Logs...)
-		}
-		if len(logs) == 0 {
-			return fmt.Errorf("the logs in its bloom filter are %w", ErrNotFound)
+		// Any contract's logs can raise the receipts above responseBytesMax or the endpoint's own limit.
+		for index, filter := range filters {
+			if lists[index], err = c.requestLogs(ctx, []Data{filter.Contract[:]}, filter.Topics, map[string]any{"blockHash": header.Hash}); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("list the logs of block %d: %w", number, err)
+		return nil, nil, fmt.Errorf("list the logs of block %d: %w", number, err)
 	}
-	return logs, nil
+	return lists, blockLogs, nil
+}
+
+// requestReceiptLogs returns every log of the block with hash, or nil if the request fails.
+func (c *Client) requestReceiptLogs(ctx context.Context, hash Hash) (logs []Log) {
+	var receipts []Receipt
+	if c.Call(ctx, &receipts, "eth_getBlockReceipts", hash) != nil {
+		return nil
+	}
+	for _, receipt := range receipts {
+		logs = append(logs, receipt.Logs...)
+	}
+	return logs
 }
 
 // requestRange returns a superset of the logs of each filter, from block firstNumber to that of sentinel. isComplete is false if the

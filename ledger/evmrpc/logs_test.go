@@ -28,6 +28,9 @@ type logEndpoint struct {
 	rangeHead Quantity
 	// rangeMax, unless 0, is the longest accepted range.
 	rangeMax Quantity
+	// The receipts of block oversizedNumber exceed responseBytesMax.
+	oversizedNumber Quantity
+	refusesReceipts bool
 	// Unless failurePeriod is 0, one of that many requests gets the result null.
 	failurePeriod, requestCount int
 }
@@ -51,16 +54,23 @@ func (e *logEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	var hash Hash
 	var filter struct {
 		FromBlock, ToBlock Quantity
+		BlockHash          *Hash
 		Address            []ledger.Address
 		Topics             [][]Hash
 	}
 	_ = json.NewDecoder(request.Body).Decode(&call)
-	_ = json.Unmarshal(call.Params[0], &filter)
+	if _ = json.Unmarshal(call.Params[0], &filter); filter.BlockHash != nil {
+		hash, filter.FromBlock, filter.ToBlock = *filter.BlockHash, Quantity(filter.BlockHash[0]), Quantity(filter.BlockHash[0])
+	}
 	response, isReceiptRequest := map[string]any{"result": nil}, json.Unmarshal(call.Params[0], &hash) == nil
 	switch e.requestCount++; {
 	case e.failurePeriod > 0 && e.requestCount%e.failurePeriod == 0:
-	case isReceiptRequest && Quantity(hash[0]) > e.head:
+	case Quantity(hash[0]) > e.head:
 		response["error"], e.head = Error{-32000, "unknown block"}, e.head+e.headStep
+	case isReceiptRequest && Quantity(hash[0]) == e.oversizedNumber:
+		response["result"] = []Receipt{{Logs: append(e.getBlockLogs(e.oversizedNumber), Log{Data: make(Data, responseBytesMax/2)})}}
+	case isReceiptRequest && e.refusesReceipts:
+		response["error"] = Error{-32601, "the method does not exist"}
 	case isReceiptRequest:
 		response["result"] = []Receipt{{Logs: e.getBlockLogs(Quantity(hash[0]))}}
 	case json.Unmarshal(call.Params[0], &number) == nil:
@@ -69,7 +79,7 @@ func (e *logEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		response["error"] = Error{-32005, "range is too large"}
 	default:
 		logs := []Log{}
-		for number := filter.FromBlock; number <= min(filter.ToBlock, e.head) && (e.rangeHead == 0 || number <= e.rangeHead); number++ {
+		for number := filter.FromBlock; number <= min(filter.ToBlock, e.head) && (e.rangeHead == 0 || filter.BlockHash != nil || number <= e.rangeHead); number++ {
 			for _, contract := range filter.Address {
 				logs = append(logs, LogFilter{contract, filter.Topics}.selectLogs(e.getBlockLogs(number))...)
 			}
@@ -96,6 +106,8 @@ func TestListLogsIsCompleteDespiteLimitsFailuresAndLag(t *testing.T) {
 	for name, endpoint := range map[string]*logEndpoint{
 		"plain": {head: 200}, "range of 5": {head: 200, rangeMax: 5}, "range of 1": {head: 200, rangeMax: 1},
 		"null results": {head: 200, failurePeriod: 3}, "lag": {head: 185, headStep: 5}, "load balancer": {head: 200, rangeHead: 120},
+		// LAG-700
+		"oversized receipts": {head: 200, rangeHead: 120, oversizedNumber: 200}, "no receipts": {head: 200, rangeHead: 120, refusesReceipts: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			numbers := require.Value(endpoint.listBlockNumbers(t))
