@@ -220,9 +220,10 @@ func (l *launch) loadAddress(path string) common.Address {
 func (l *launch) fundWallets() {
 	first := l.geths[0]
 	nonce := require.Value(first.NonceAt(l.t.Context(), first.Wallets[1].Address, nil))
+	signer := types.LatestSignerForChainID(require.Value(first.ChainID(l.t.Context())))
 	var transactions []*types.Transaction
 	addTransaction := func(recipient common.Address, value *big.Int, input []byte) {
-		transactions = append(transactions, types.MustSignNewTx(evmtest.DeriveWalletKey(1), types.LatestSignerForChainID(big.NewInt(launchChainNumber)),
+		transactions = append(transactions, types.MustSignNewTx(evmtest.DeriveWalletKey(1), signer,
 			&types.LegacyTx{Nonce: nonce + uint64(len(transactions)), To: &recipient, Value: value, Data: input, Gas: 400_000, GasPrice: big.NewInt(100 * params.GWei)}))
 	}
 	for _, path := range require.Value(filepath.Glob(filepath.Join(l.directory, "*", "*.key"))) {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -75,6 +76,33 @@ func TestLaunchRefusesWhatTheOperatorsHaveNotAgreed(t *testing.T) {
 	deployed.Start.Height = (creation.BlockNumber + launchBlocksPerHeight - 1) / launchBlocksPerHeight
 	_, err := deployed.VerifyCreation(t.Context(), chain.Client)
 	require.ErrorContains(t, err, "may omit earlier deposits")
+}
+
+// EVM-402 and CHAIN-2. Blocks follow each other by a second.
+func TestDeployOnAPublicChainRefusesShortHeightsAndSlowFinalityBeforeItSends(t *testing.T) {
+	t.Parallel()
+	l := startLaunch(t, 1, func(genesis *core.Genesis) { genesis.Config.ChainID = big.NewInt(97) })
+	l.followPage(0, 2)
+	chain, sender := l.geths[0], l.loadAddress("coordinator/custody.key")
+	l.runScript(fmt.Sprintf(`
+		printf 'address,KAL\n%s,1000\n' > tokens.csv
+		for count in 2 3; do
+			kaldera genesis assemble coordinator/entry*.json --allocations tokens.csv --parameter signers_min=4,operation_fee=1,withdrawal_fee=3 \
+				--coin COIN=$COIN_TOKEN,USD=$USD_TOKEN --blocks-per-height $count --output genesis$count.json
+		done
+		deploy() { kaldera-evm deploy $1 --custody-key coordinator/custody.key; }`, chain.Wallets[2].Address))
+	l.expectFailure("a height lasts 2s, expected at least 2.94s", "deploy genesis2.json")
+
+	promptLag := chain.FinalityLag
+	chain.FinalityLag = 13
+	chain.MineEmptyBlocks(13)
+	l.expectFailure("13 blocks below the latest, expected at most 12", "deploy genesis3.json")
+	require.Equal(t, 0, require.Value(chain.PendingNonceAt(t.Context(), sender)))
+
+	chain.FinalityLag = promptLag
+	chain.MineEmptyBlocks(1)
+	l.runScript("deploy genesis3.json")
+	require.Equal(t, 1, require.Value(chain.PendingNonceAt(t.Context(), sender)))
 }
 
 func isPresent(path string) bool {
