@@ -8,4 +8,4 @@
 
 **Fix:** Its cursor has a final height.
 
-**Test:** None of its own. The next run passed, but the fork's timing is random.
+**Test:** `TestStartCursorHasAFinalHeightThatNoForkReplaces` checks the cursor. The next run passed, but the fork's timing is random.
