@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"slices"
+
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -79,7 +81,7 @@ func (r *Registry) applyHeartbeat(operator *Operator, key ledger.PublicKey, hear
 // so no coalition can raise it against one of them.
 func (r *Registry) isLagHealthy(lagBlocks uint64) bool {
 	lagBlocksMax := r.parameters[protocol.LagBlocksMax]
-	if lagBlocks <= lagBlocksMax || !r.Rules().ExcusesSharedLag || !r.chainID.IsEVM() {
+	if lagBlocks <= lagBlocksMax || !r.excusesSharedLag() {
 		return lagBlocks <= lagBlocksMax
 	}
 	sharedLagBlocks := uint64(sharedLagBlocksMax)
@@ -89,6 +91,17 @@ func (r *Registry) isLagHealthy(lagBlocks uint64) bool {
 		}
 	}
 	return lagBlocks <= lagBlocksMax+sharedLagBlocks && heartbeatDelayBlocks+lagBlocks <= countRecentHashes(r.profile)
+}
+
+func (r *Registry) excusesSharedLag() bool { return r.Rules().ExcusesSharedLag && r.chainID.IsEVM() }
+
+// isLagExcused reports whether the lagBlocks of a lagging heartbeat would be healthy now, or was healthy for an active seat. The shared
+// lag changes at once, but each key's health changes only with its next heartbeat.
+func (r *Registry) isLagExcused(lagBlocks uint64) bool {
+	return r.excusesSharedLag() && (r.isLagHealthy(lagBlocks) || slices.ContainsFunc(r.operators, func(operator *Operator) bool {
+		record := operator.GetSeatRecord(r.active)
+		return record.LagBlocks >= lagBlocks && r.GetKeyHealth(record) == Healthy && r.active.GetKeyWeight(operator.Owner) > 0
+	}))
 }
 
 func (r *Registry) recordHeartbeat(record *HeartbeatRecord, health Health, lagBlocks uint64) {
@@ -151,7 +164,7 @@ func (r *Registry) sumWeightsByHealth(set *Set) (weights [Diverged + 1]uint64) {
 // must last two live windows: by then every node that failed at the same time counts as silent too.
 func (r *Registry) isPersistentlyUnhealthy(record *HeartbeatRecord) bool {
 	switch health := r.GetKeyHealth(record); {
-	case health == Healthy || r.outageHeight == r.height:
+	case health == Healthy || r.outageHeight == r.height || (health == Lagging && r.isLagExcused(record.LagBlocks)):
 		return false
 	case health == Silent:
 		silentBlocks := r.height - max(record.HeartbeatHeight, r.outageHeight)
