@@ -129,13 +129,13 @@ func (n *Network) startDerivers(ctx context.Context) error {
 }
 
 // startGeth uses genesis only for a new network.
-func (n *Network) startGeth(ctx context.Context, genesis *core.Genesis) (err error) {
+func (n *Network) startGeth(ctx context.Context, genesis *core.Genesis, flags ...string) (err error) {
 	// A path in the devnet's directory could exceed the limit of a Unix socket.
 	socketDirectory, err := os.MkdirTemp("", "kaldera-geth")
 	if err != nil {
 		return err
 	}
-	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc"), GasLimit: genesis.GasLimit}
+	n.geth = geth.Options{Executable: n.options.GethExecutable, Directory: n.JoinLedgerPath(), SocketPath: filepath.Join(socketDirectory, "geth.ipc"), GasLimit: genesis.GasLimit, Flags: flags}
 	if n.geth.Port, err = n.ClaimPort(preferredRPCPort); err != nil {
 		return err
 	}

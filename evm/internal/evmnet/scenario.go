@@ -23,7 +23,7 @@ const (
 	// ScenarioBlockGasLimit is about that of Polygon. A block then holds the wallets' transactions of any block of the built-in scenarios.
 	ScenarioBlockGasLimit = 120_000_000
 	// ScenarioBaseFee is that of the genesis, in wei.
-	ScenarioBaseFee = params.GWei / 5
+	ScenarioBaseFee = params.GWei
 	// RoleCompetitor has one key, which sends a scenario's competing traffic.
 	RoleCompetitor Role = "competitor"
 )
@@ -47,7 +47,9 @@ func (n *Network) startScenarioLedger(ctx context.Context, trace workload.Genesi
 	if err != nil {
 		return err
 	}
-	if err := n.startGeth(ctx, chainGenesis); err != nil {
+	// A scenario's traffic raises the base fee to 225 gwei, at which a batch's gas limit costs 3.8 ether. A relay offers twice the base
+	// fee, so geth refuses that offer, and the relay must adapt.
+	if err := n.startGeth(ctx, chainGenesis, "--rpc.txfeecap", "5"); err != nil {
 		return err
 	}
 	n.Deployment.Start, n.Deployment.StartTimeMs = ledger.BlockRef{Hash: ledger.Hash(n.Chain.Head().Hash())}, n.Chain.Head().Time*ledger.SecondMs

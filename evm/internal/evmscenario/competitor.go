@@ -15,8 +15,7 @@ import (
 
 const (
 	competitorTip = params.GWei / 2
-	// Full blocks raise the base fee by an eighth each, so it reaches competitorFeeCap in 45 blocks. At up to an eighth above those
-	// 40 gwei, a full batch stays within geth's default fee limit of 1 ether.
+	// Full blocks raise the base fee by an eighth each, so it reaches competitorFeeCap in 45 blocks.
 	competitorFeeCap = 200 * evmnet.ScenarioBaseFee
 	competitorGas    = 10_000_000
 )

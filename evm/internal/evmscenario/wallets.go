@@ -23,7 +23,7 @@ import (
 const (
 	traderTip = 3 * params.GWei / 2
 	ownerTip  = 3 * params.GWei / 4
-	// walletFeeCap exceeds every base fee, and keeps a call of 2.5 million gas within geth's default fee limit.
+	// walletFeeCap exceeds every base fee, and keeps a call of 2.5 million gas within the fee limit of the scenario's geth.
 	walletFeeCap = 10 * competitorFeeCap
 	// The gas that a call needs besides that of its input: to log an operation, and to move a token or to store a substitute.
 	operationGas, storageGas = 4_000, 100_000
