@@ -11,7 +11,7 @@ A model that had written none of them tested the fixes of RECORD-302, RECORD-700
 | [STALL-702](bugs/STALL-702-cancel-behind-a-gap.md) | EVM-3 | Fixed |
 | [STALL-703](bugs/STALL-703-recorder-starts-at-an-orphan.md) | Older, in the promise check | Fixed |
 
-No other model has tested those fixes, or the tester's second fixes of EXTERN-5, WALLET-3 and CHAIN-2.
+[Another model](review-shared-lag.md) then tested those fixes, and the second fixes of EXTERN-5, WALLET-3 and CHAIN-2. It undid the change of the scenarios below.
 
 ## What held
 
