@@ -182,6 +182,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [ledger-pacing.md](ledger-pacing.md): slowing orders by the ledger's delay, when it is the bottleneck
 - [first-calls.md](first-calls.md): the loops that kept gateways overloaded after a surge of first calls
 - [review-custody-role.md](review-custody-role.md): an independent test of the custody role, the skipped heads and the seeded procedures
+- [review-claimants.md](review-claimants.md): an independent test of the shared priority, the index after a fork and the rotation
 - [review-ledger-records.md](review-ledger-records.md): an independent test of the recorded height and the last recovery fixes
 - [review-provisional-state.md](review-provisional-state.md): an independent test of the testers' own fixes, and the check of a placement's need for the switch
 - [review-forks-and-replay.md](review-forks-and-replay.md): an independent test of the faster forks and replay, beside release 0.5.0
