@@ -54,8 +54,7 @@ Any exclusive rule fails one of the two histories. But a power that can be divid
 |---|---|---|
 | Transfer slots | The active accounts alternate by height. | Half of each block: a batch has up to 500 transfers and is indivisible. Passing on an unused block: the hostile side would exclude the other's deposits. |
 | Bytes | The first account gets at most half. | No cap: a spare key would exclude the heartbeats of an exchange that is stalled, and so counts as idle. |
-| A resume | Custody's threshold. The claimant's counts after 60 s, if custody was idle before the head. | Both thresholds: each side has a veto. Custody's alone: even silent thieves have one. Either for a recent head: built, and [it lost final blocks](bugs/SHARE-701-spare-key-confirms-a-backup.md). |
+| A resume | Custody alone, so thieves have a veto until `--witness` is set. | Both thresholds: a spare key has a veto too. Either threshold: built, and [it lost final blocks](bugs/SHARE-701-spare-key-confirms-a-backup.md). |
 | Shards, time, a producer key | Custody alone. | Sharing them gives a spare key new ways to delay blocks, and the ledger's operator attends a handover anyway. |
 
-The price is paid to the holder of a leaked spare key, after a public handover that raises an alert. It can halve the transfer slots, and confirm a disk from an outage of the signers
-if no node, mirror or replica objects for 60 s. In 0.5.0 one transaction gave it all slots, and the sole say in a resume at any age.
+The price is paid to the holder of a leaked spare key, after a public handover that raises an alert. It can halve the transfer slots. In 0.5.0 one transaction gave it all slots, and the sole say in a resume at any age.

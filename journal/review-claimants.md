@@ -7,7 +7,7 @@ A model that wrote none of them tested the fixes of ROLE-700, NODE-400, PEAK-700
 | Fix | Result |
 |---|---|
 | ROLE-700 | [SHARE-700](bugs/SHARE-700-older-claimant-stops-the-start.md): the ledger did not start after a power loss. Fixed. |
-| ROLE-700 | [SHARE-701](bugs/SHARE-701-spare-key-confirms-a-backup.md): a spare key replaced final blocks. That part is undone, so thieves who keep sending block a resume again. |
+| ROLE-700 | [SHARE-701](bugs/SHARE-701-spare-key-confirms-a-backup.md): a spare key replaced final blocks. That part is undone, so a resume after a theft needs `--witness` again. |
 
 ## What held on real processes
 

@@ -9,8 +9,8 @@ import (
 // The genesis lists the accounts that may become custody, and one account has priority in each block. That is mempool policy,
 // so no replay depends on it. See journal/ledger-custody-succession.md.
 
-// CustodyIdleMsMax is four checkpoint intervals of an exchange with the default parameters.
-const CustodyIdleMsMax = 120_000
+// custodyIdleMsMax is four checkpoint intervals of an exchange with the default parameters.
+const custodyIdleMsMax = 120_000
 
 // SetCustody gives priority to address, also for its pending transactions. The zero address gives it to none.
 // A new Ledger gives it to the first listed account.
@@ -88,7 +88,7 @@ func (l *Ledger) isActive(address ledger.Address) bool {
 		return true
 	}
 	sendingHeight, hasSent := l.listedSendingHeights[address]
-	return hasSent && l.Head().Height <= sendingHeight+l.options.Profile.CountBlocks(CustodyIdleMsMax)
+	return hasSent && l.Head().Height <= sendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax)
 }
 
 // getCustodyAuthority returns nil if there is no custody account, or if it has no explicit authority.
@@ -106,7 +106,7 @@ func (l *Ledger) isCustodyInactive() bool {
 	}
 	authority := l.getCustodyAuthority()
 	return authority == nil || authority.RefusesTransfers ||
-		l.Head().Height > l.custodySendingHeight+l.options.Profile.CountBlocks(CustodyIdleMsMax)
+		l.Head().Height > l.custodySendingHeight+l.options.Profile.CountBlocks(custodyIdleMsMax)
 }
 
 // isHandover reports whether offered only sets the first explicit authority of a listed account. That happens once for each,

@@ -7,12 +7,12 @@ Thieves who sent kept every transfer slot, so a withdrawal was unpaid after 120 
 
 **Cause:** One account had every power, and a robbed one kept them for a day, or for ever after one transaction.
 
-**Fix:** A priority account that was handed to operators without getting the role is a claimant. It [shares the priority, the reserve and the say in a resume](../ledger-custody-succession.md#sharing-while-the-role-is-contested).
+**Fix:** A priority account that was handed to operators without getting the role is a claimant. It [shares the priority and the reserve](../ledger-custody-succession.md#sharing-while-the-role-is-contested).
 
-**Cost:** A leaked spare key gets the same share. A resume that only a claimant confirms takes 60 s.
+**Cost:** A leaked spare key gets the same share.
 
 **A mistake in the first version:** Thieves who marked their account as closed could also take the claimant's blocks, through the rule for an exchange without priority. That rule now rests while a claimant is sending.
 
-**Partly undone:** A claimant's say in a resume lost final blocks ([SHARE-701](SHARE-701-spare-key-confirms-a-backup.md)), so it now needs silent thieves. The fix also caused [SHARE-700](SHARE-700-older-claimant-stops-the-start.md).
+**Partly undone:** A claimant's say in a resume lost final blocks ([SHARE-701](SHARE-701-spare-key-confirms-a-backup.md)), so it was removed, and a resume after a theft needs `--witness`. The fix also caused [SHARE-700](SHARE-700-older-claimant-stops-the-start.md).
 
 **Tests:** The two files `claimants_test.go`. The script of CORE-304 passes unchanged, as do both cases of OPS-302.

@@ -48,34 +48,20 @@ func TestClaimantSharesThePriorityUnlessAWitnessIsNamed(t *testing.T) {
 	}
 }
 
-func TestClaimantConfirmsAResumeOnlyIfCustodyWasIdle(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		idleBlockCount int
-		outage         time.Duration
-		reporterCount  int
-		isResumed      bool
-	}{
-		"a recent backup of a running exchange": {38, time.Minute, 2, false},
-		"a power loss after silent thieves":     {41, time.Minute, 2, true},
-		"an old backup from a short outage":     {1198, 2 * time.Hour, 2, false},
-		"a long outage after silent thieves":    {1201, 2 * time.Hour, 2, true},
-		"less than the threshold of claimants":  {41, time.Minute, 1, false},
-	} {
+func TestClaimantCannotConfirmAResume(t *testing.T) {
+	for name, idleBlockCount := range map[string]time.Duration{"custody is sending": 3, "custody is idle": 41} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				l := startSignedLedger(t)
+				signers := l.handOverSpare()
 				l.sendAsCustody()
-				signers := l.handOverSpare() // The holder of a spare key can choose the time just before a backup.
-				time.Sleep(time.Duration(testCase.idleBlockCount-1) * l.config.BlockInterval)
+				time.Sleep(idleBlockCount * l.config.BlockInterval)
 				heads := l.fetchHeads()
 				l.rebootMachine()
-				time.Sleep(testCase.outage)
 				l.startProducer()
-				require.Equal(t, http.StatusOK, l.postJSON(ledgerapi.ReportsPath, l.signReport(heads, signers[:testCase.reporterCount]...)))
-				time.Sleep(consensus.SeatTimeout - time.Second)
+				require.Equal(t, http.StatusOK, l.postJSON(ledgerapi.ReportsPath, l.signReport(heads, signers...)))
+				time.Sleep(2 * consensus.SeatTimeout)
 				require.Equal(t, true, l.fetchStatus().Proposal != nil)
-				time.Sleep(resumeDuration)
-				require.Equal(t, testCase.isResumed, l.fetchStatus().Proposal == nil)
 			})
 		})
 	}
@@ -102,25 +88,6 @@ func TestLedgerResumesIfAClaimantIsOlderThanCustodysAuthority(t *testing.T) {
 		require.Equal(t, http.StatusOK, l.postJSON(ledgerapi.ReportsPath, l.signReport(heads, signers...)))
 		time.Sleep(resumeDuration)
 		l.expectEpoch(1)
-	})
-}
-
-func TestClaimantCannotOverruleAnObjection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := startSignedLedger(t)
-		signers := l.handOverSpare()
-		oldHeads := l.fetchHeads()
-		backup := l.createBackup()
-		time.Sleep(resumeDuration + 5*l.config.BlockInterval)
-		heads := l.fetchHeads()
-		l.rebootMachine()
-		l.directory = backup
-		l.startProducer()
-		require.Equal(t, http.StatusOK, l.postJSON(ledgerapi.ReportsPath, l.signReport(oldHeads, signers...)))
-		time.Sleep(consensus.SeatTimeout - 5*time.Second)
-		l.postJSON("/v1/heads", heads)
-		time.Sleep(2 * consensus.SeatTimeout)
-		require.Equal(t, true, l.fetchStatus().Proposal != nil)
 	})
 }
 

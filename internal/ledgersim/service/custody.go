@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
@@ -15,9 +14,6 @@ import (
 // defaultSuccessionDelayMs is how long custody must send nothing after a successor's handover to lose its role. An exchange that
 // runs sends a checkpoint every 30 s by default.
 const defaultSuccessionDelayMs = 24 * 60 * 60 * 1000
-
-// recentHeadAgeMax bounds the loss if a claimant confirms a backup from a short outage of custody's signers.
-const recentHeadAgeMax = time.Hour
 
 // custodyCandidate is a priority account with an explicit authority.
 type custodyCandidate struct {
@@ -115,29 +111,6 @@ func (r *replica) listCustodyCandidates() []ledger.Address {
 		return []ledger.Address{r.config.Witness}
 	}
 	return r.genesis.PriorityAccounts
-}
-
-// loadConfirmingAccounts returns the accounts whose signers can confirm head, which is the stored one or follows it.
-// A claimant may belong to a spare key, which must not confirm any backup of a running exchange. So it counts only if custody was idle.
-func (r *replica) loadConfirmingAccounts(head *ledger.Header) (custody *ledger.Account, confirming []ledger.Account, _ error) {
-	custody, claimants, err := r.loadSuccessionAt(r.feed.GetTip().GetHead().Height)
-	if len(claimants) == 0 {
-		return custody, nil, err
-	}
-	idleMs := uint64(ledger.HourMs)
-	if time.Since(time.UnixMilli(int64(head.TimestampMs))).Abs() < recentHeadAgeMax {
-		idleMs = ledgersim.CustodyIdleMsMax
-	}
-	earlier, err := r.directory.Chain.LoadAccountAt(custody.Address, custody.Height-min(r.genesis.Profile.CountBlocks(idleMs), custody.Height))
-	if errors.Is(err, store.ErrNotFound) { // Custody has sent its handover since.
-		return custody, nil, nil
-	} else if err != nil || earlier.Sequences != custody.Sequences {
-		return custody, nil, err
-	}
-	for _, claimant := range claimants {
-		confirming = append(confirming, claimant.Account)
-	}
-	return custody, confirming, nil
 }
 
 // loadPriorityAddresses returns the accounts that have priority at the stored head. Before a launch, custody is the first candidate, if any.

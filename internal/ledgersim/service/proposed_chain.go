@@ -30,7 +30,7 @@ func (m stateMachine) LoadChain(tail []*raftpb.Entry) (consensus.Chain, error) {
 	chain := m.describeChain(tip)
 	if !m.directory.HasEntry(datadir.DevelopmentFileName) { // A devnet starts its nodes only after its ledger.
 		chain.ExpectsCustody = len(m.listCustodyCandidates()) > 0
-		chain.Custody, chain.Claimants, err = m.loadConfirmingAccounts(&tip.GetHead().Header)
+		chain.Custody, err = m.loadCustody()
 	}
 	return chain, err
 }

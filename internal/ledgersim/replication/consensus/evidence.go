@@ -42,14 +42,12 @@ type Chain struct {
 	FindHash func(height uint64) (ledger.Hash, error)
 	// Custody is the account whose seats must report, or nil. It has an Authority.
 	Custody *ledger.Account
-	// Claimants contest the role of Custody, whose keys may belong to thieves. After SeatTimeout, a threshold of one replaces that of Custody.
-	Claimants []ledger.Account
 	// ExpectsCustody is set if a later block may have created Custody. A nil Custody then does not show that the ledger has no signers.
 	ExpectsCustody bool
 }
 
 // waiveReports lets a proposal of c pass without the support of any seat.
-func (c *Chain) waiveReports() { c.Custody, c.Claimants, c.ExpectsCustody = nil, nil, false }
+func (c *Chain) waiveReports() { c.Custody, c.ExpectsCustody = nil, false }
 
 // CheckHeads wraps ErrLostBlocks if heads prove that c lacks a published block. Otherwise isContained reports whether c
 // reaches the last of heads and has the first.

@@ -61,8 +61,6 @@ type proposal struct {
 	supporters, reporters ledger.SignerBitmap
 	// emptySeats is true for each of reporters whose last report had no header.
 	emptySeats map[int]bool
-	// claimantSupporters holds the supporting seats of each of chain.Claimants.
-	claimantSupporters []ledger.SignerBitmap
 	// objection is the one with the largest loss.
 	objection error
 	loss      Loss
@@ -105,24 +103,7 @@ func (s *Storage) SubmitReport(report Report) error {
 			}
 		}
 	}
-	for index, claimant := range open.chain.Claimants {
-		for _, key := range report.Keys {
-			if seatIndex, found := claimant.Authority.FindSeat(key, claimant.Substitutes); found && isContained {
-				open.claimantSupporters[index].Add(seatIndex)
-			}
-		}
-	}
 	return err
-}
-
-// isConfirmedByClaimant reports whether a claimant's threshold supports p, and the nodes of custody have had SeatTimeout to object.
-func (p *proposal) isConfirmedByClaimant() bool {
-	for index, claimant := range p.chain.Claimants {
-		if claimant.Authority.SumWeight(p.claimantSupporters[index]) >= claimant.Authority.Threshold {
-			return p.age >= SeatTimeout
-		}
-	}
-	return false
 }
 
 // GetProgress reports false unless this replica has an open proposal.
@@ -172,7 +153,6 @@ func (s *proposalSlot) describe() (isProposing bool, objection Heads) {
 func (s *proposalSlot) openProposal(opened *proposal, now time.Time) {
 	rand.Read(opened.nonce[:])
 	opened.roundTime, opened.epoch, opened.emptySeats = now, opened.chain.Head.Epoch, map[int]bool{}
-	opened.claimantSupporters = make([]ledger.SignerBitmap, len(opened.chain.Claimants))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.open = opened
@@ -200,7 +180,7 @@ func (s *proposalSlot) clearObjection() {
 }
 
 // decideProposal closes the open proposal if it has passed, and returns the highest epoch that it has seen. Otherwise the error
-// says what is missing, and wraps ErrLostBlocks after an objection. No duration replaces a threshold.
+// says what is missing, and wraps ErrLostBlocks after an objection. No duration replaces the threshold.
 func (s *proposalSlot) decideProposal(now time.Time, objectionWindow time.Duration) (epoch uint64, _ error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -212,7 +192,7 @@ func (s *proposalSlot) decideProposal(now time.Time, objectionWindow time.Durati
 	case open.chain.ExpectsCustody && open.chain.Custody == nil:
 		return 0, fmt.Errorf("custody has no signers at block %d, so the directories may be older than the launch; start the nodes if the "+
 			"exchange was launched, and otherwise run kaldera ledger recover --without-nodes here", progress.Head.Height)
-	case progress.SupportWeight < progress.Threshold && !open.isConfirmedByClaimant():
+	case progress.SupportWeight < progress.Threshold:
 		return 0, fmt.Errorf("signers of weight %d have confirmed block %d, expected %d; start their nodes, or if they cannot report, "+
 			"run kaldera ledger recover --without-nodes here", progress.SupportWeight, progress.Head.Height, progress.Threshold)
 	case open.age < objectionWindow:
