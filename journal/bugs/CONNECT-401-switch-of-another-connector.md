@@ -11,7 +11,7 @@ The second condition proves that the history has such records of the block. A co
 
 **Cost:** One request for each 200 open orders at such a start, for at most 5 s. No new table and no write.
 
-**What remains:** Without a proof the connector adopts the switch as before, so that a live bot keeps its orders. That is so if both keys acted in one block, if the other key is revoked or is the account's own, for a triggered stop, and with a pruned history or a node of 0.5.0.
+**What remains:** Without a proof the connector adopts the switch as before, so that a live bot keeps its orders. That is so if both keys acted in one block, if the other key is revoked or is the account's own, for an amended order or a triggered stop, and with a pruned history or a node of 0.5.0.
 The list shows only that a key has not placed an order, so a start still sets no missing switch.
 
 These options were compared by reasoning, and none was built.

@@ -117,6 +117,14 @@ type orderCursor struct {
 	sequence uint64
 }
 
+// HasClosedOrder reports whether the block at height closed or rejected an order of owner with id.
+func (v *View) HasClosedOrder(owner ledger.Address, id, height uint64) bool {
+	_, found := findFirst[Order](v, span{
+		table: tableOrdersByOwner, subject: encodeOrderSubject(owner, id), lower: Position{Height: height}, upper: Position{Height: height + 1},
+	})
+	return found
+}
+
 // FindClosedOrder returns the order that owner placed at placedHeight with that id and sequence number. A search for a
 // higher sequence number resumes the previous one, so a transaction that reuses an id costs one scan.
 func (v *View) FindClosedOrder(owner ledger.Address, id, sequence, placedHeight uint64) (order Order, found bool) {

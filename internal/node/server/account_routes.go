@@ -58,7 +58,7 @@ type ordersInput struct {
 	Market string `query:"market" doc:"Only this market. A page of closed orders may then be short without being the last."`
 	Status string `query:"status" default:"open" enum:"open,closed" doc:"Closed means filled, cancelled or rejected."`
 	// TradeKey is applied after Limit.
-	TradeKey ledger.Address `query:"trade_key" doc:"With details, omit the open orders from blocks in which another trade-only key of the account acted and this one did not. A page may then be short without being the last."`
+	TradeKey ledger.Address `query:"trade_key" doc:"With details, omit the open orders from blocks in which another trade-only key of the account acted and this one did not. An amended or triggered order stays. A page may then be short without being the last."`
 }
 
 func (o *ordersInput) getExtraCost() int {

@@ -128,6 +128,18 @@ func TestRejectionDoesNotReportAnOpenOrderWithItsIDAsRejected(t *testing.T) {
 	require.Equal(t, 0, len(getAllPages[api.Order](n, "/v1/accounts/%s/orders?status=closed&", seller)))
 }
 
+func TestTradeKeyFilterKeepsAnOrderThatAnotherKeyHasAmended(t *testing.T) {
+	n, key, otherKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
+	n.publishBlock(n.NewOperations(seller, protocol.GrantTradeKey{Key: key, ExpiryHeight: 90}, protocol.GrantTradeKey{Key: otherKey, ExpiryHeight: 90}))
+	n.publishBlock(n.NewOperations(key, protocol.Delegated{Account: seller, Operation: newOrder(1, protocol.Sell, 4_100, 1_000)}))
+	amendedHeight := n.publishBlock(n.NewOperations(otherKey,
+		protocol.Delegated{Account: seller, Operation: newAmendment(1, 2_000)},
+		protocol.Delegated{Account: seller, Operation: newOrder(2, protocol.Sell, 4_100, 1_000)})).Height
+	orders := getJSON[api.Page[api.Order]](n, "/v1/accounts/%s/orders?details=true&trade_key=%s", seller, key).Items
+	require.Equal(t, 1, len(orders))
+	require.Equal(t, []uint64{1, amendedHeight}, []uint64{orders[0].ID, orders[0].Placed.Height})
+}
+
 func TestTradeKeyFilterOmitsOnlyOrdersThatTheKeyCannotHavePlaced(t *testing.T) {
 	n, key, otherKey := startTestNode(t), replaytest.TraderAddress(2), replaytest.TraderAddress(3)
 	placeWith := func(sender ledger.Address, id uint64) ledger.IncludedTransaction {

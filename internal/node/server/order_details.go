@@ -72,8 +72,7 @@ func (r *historyReader) deleteOrdersOfOtherKeys(orders []api.Order, owner, key l
 	r.readState(func(state *exchange.State) { grants = state.GetControls(owner).TradeKeys })
 	isForeignByHeight := map[uint64]bool{}
 	return slices.DeleteFunc(orders, func(order api.Order) bool {
-		// The owner's transactions leave no such record, and a trigger places an order without a transaction.
-		if isTriggered := order.TriggerPrice != "" && order.Type == protocol.LimitOrder.String(); key == owner || isTriggered || order.Placed == nil {
+		if key == owner || order.Placed == nil { // The owner's transactions leave no such record.
 			return false
 		}
 		height := order.Placed.Height
@@ -81,7 +80,8 @@ func (r *historyReader) deleteOrdersOfOtherKeys(orders []api.Order, owner, key l
 			isForeignByHeight[height] = !r.view.HasDelegation(key, height) &&
 				slices.ContainsFunc(grants, func(grant exchange.TradeKey) bool { return r.view.HasDelegation(grant.Key, height) })
 		}
-		return isForeignByHeight[height]
+		// An amendment or a trigger places the order again with its id, so key may have placed it in an earlier block.
+		return isForeignByHeight[height] && !r.view.HasClosedOrder(owner, order.ID, height)
 	})
 }
 
