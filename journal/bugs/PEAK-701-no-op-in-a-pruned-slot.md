@@ -14,7 +14,7 @@ and each gateway dropped it. The client repeated the no-op for ever, and meanwhi
 - A trader stream answers the repetition of a transaction in one of its recent blocks without credit, as it did for one that it holds. That is the usual reason for such a no-op.
 
 **What remains:** A repetition needs credit over HTTP, or once its block has left the gateway's index of at most 32. It makes work for the ledger, so a free one would let a client fill the queue with old transactions.
-That may explain 73 ladders that once reached their timeout of 60 s in an overload, which did not repeat. With only gateways of 699c950e and no later final call in the lane, a Go call still waits for its context.
+That may explain 73 ladders that once reached their timeout of 60 s in an overload, which did not repeat. With only gateways of 699c950e, a Go call still waits for its context over HTTP, or if its lane has no later final call ([PACE-700](PACE-700-dropped-no-op-over-http.md)).
 
 **Tests:** The last three cases of `testdata/client/delivery/failures.txt`, `TestMissingHistoryIsReportedAfterAnUnresolvedNoOp`, `TestRepetitionWithANumberFromAPrunedBlockEndsForLackOfHistory` and `TestRepetitionOfAnIncludedOrderNeedsNoCredit`.
 The tester's script, which had failed in both of its runs, passed.
