@@ -202,3 +202,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-shared-lag.md](review-shared-lag.md): an independent test of the shared lag, the audit's logs and the scenarios' fees on an EVM chain
 - [review-client-cases.md](review-client-cases.md): an independent test of the table of client cases, the changed promise checks, and stall reports after a restart
 - [review-last-fill.md](review-last-fill.md): an independent test of an amendment's last fill, which is reverted, and of the filter by trade key
+- [review-pruned-no-ops-and-pacing.md](review-pruned-no-ops-and-pacing.md): an independent test of no-ops in pruned blocks, starved replicas with the minimum window, and the limit after forks
