@@ -99,7 +99,7 @@ The price was that a real lag just after a fork was limited up to 1.5 s later, a
 So there are now two limits. One follows the whole lag, falls by a quarter in each block from the fourth missed one, and ends as soon as no batch is that late.
 The other ignores what forks explain, and rises slowly, as before. Without forks they fall together, so nothing changes. A block in which signers still replay a fork had room, so the promise does not allow excusing it.
 
-The cost is not established. These runs had the peak load and forks in 5% of the blocks, on 14 cores of a busy machine. Each pair ran alternately, and a star marks a run whose generator fell behind.
+A busy machine could not show the cost. These runs had the peak load and forks in 5% of the blocks, on 14 cores of a busy machine. Each pair ran alternately, and a star marks a run whose generator fell behind.
 
 | Build | Order p99, s | Failed calls of 393,343 |
 |---|---|---|
@@ -109,3 +109,17 @@ The cost is not established. These runs had the peak load and forks in 5% of the
 | Two limits, which is in use | 11.8*; 0.9; 6.0* | 28,142; 0; 470 |
 
 At a load average over 200, two more runs with two limits had 45 and 13 s, around one with 17 s before. With starved signers and no forks, the excuse has no effect, but the withdrawal p99 was 4.2 and 6.0* s with it and 6.4 and 10.6* s without. That shows the noise.
+
+A quiet machine with 32 cores showed no cost. It ran 5aca3725 and 7cc78e5d alternately, three times each, with 12 signers, 4 gateways, 15,000 calls and 71,000 quotes a second.
+7cc78e5d has the two limits, and also the higher threshold of the prefault (PUBLIC-6) and the pacing's new window (NODE-602), so the table does not separate them. The host withheld 2 to 14 s of processor time in each run of about 170 s.
+
+| Case | Figure | 5aca3725 | 7cc78e5d |
+|---|---|---|---|
+| Peak | Withdrawal p99, s | 0.76; 0.72; 0.74 | 0.72; 0.78; 0.73 |
+| Peak | Order p99, s | 0.55; 0.48; 0.50 | 0.49; 0.51; 0.50 |
+| Forks in 5% of the blocks | Withdrawal p99, s | 1.15; 1.05; 0.90 | 0.91; 1.14; 1.08 |
+| Forks in 5% of the blocks | Order p99, s | 0.61; 0.51; 0.50 | 0.50; 0.56; 0.53 |
+| Starved signers | Withdrawal p99, s | 2.35; 2.58; 2.65 | 2.32; 2.59; 2.60 |
+| Starved signers | Failed calls of 551,001 | 56,748; 71,411; 77,289 | 46,298; 56,533; 52,886 |
+
+No call failed at the peak or with forks. The crash on separate machines, where forks make batches later, has not run with the two limits.
