@@ -22,7 +22,8 @@ import {
 import { type Address, erc20Abi, type Hex, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 import { test, type TestContext } from "vitest";
-import { CUSTODY_ABI, EvmDevnet, TestWallet } from "./devnet.js";
+import { CUSTODY_ABI, EvmDevnet } from "./devnet.js";
+import { TestWallet } from "./wallet.js";
 
 const devnet = new EvmDevnet();
 const USD = 1_000_000n;
