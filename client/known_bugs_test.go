@@ -74,3 +74,12 @@ func TestExpectedFailureReadSurvivesASlightlyFalseHeightOnAnEVMChain(t *testing.
 		require.ExpectedFailure(t, "WEB-35", errors.Is(err, ErrUnavailable))
 	})
 }
+
+func TestExpectedFailureCancelSurvivesALongFalseGap(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.overstateSequence(5000)
+		getCancelError := f.startOperation(protocol.CancelOrder{ID: 1})
+		f.base.produceBlocks(inclusionStallBlocks + 1)
+		require.ExpectedFailure(t, "LAST-722", getCancelError() != nil)
+	})
+}

@@ -20,3 +20,6 @@ If successive forks have excused more than three, it now reports a stall too ear
 | Put the excused height in the state | It would be exact, but is a rule change that makes the state depend on the header's branch. Not tried. |
 
 **Tests:** `TestRestoredNodeReportsAStallThatPrecedesItsSnapshot` and `TestRestoredNodeHasTheSameSettlementOnAnEVMChain` fail without the fix. `TestExpectedFailureRestoredNodeReportsAStallThatStartsAtItsSnapshot` shows what remains.
+
+**LAST-720.** A model that tested this fix confirmed the early report. With custody held and a fork every three blocks, a restarted node said `stalled` and the others `paying` for seven blocks, in both runs; 5aca3725 agrees with them.
+The batch had really missed those blocks, so the fix stays.
