@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"net/http"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,6 +66,18 @@ func TestClaimantCannotConfirmAResume(t *testing.T) {
 			})
 		})
 	}
+}
+
+// LAST-700. A successor on an unlisted address is no claimant, so the advice must not depend on one.
+func TestReplicaThatLacksReportsNamesCustodyAndSuggestsAWitnessBeforeAWaiver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		l.rebootMachine()
+		l.startProducer()
+		time.Sleep(resumeDuration)
+		waiting := fetchJSON[struct{ Waiting string }](l, "/v1/replica").Waiting
+		require.Equal(t, true, regexp.MustCompile(l.keys[0].Address().String()+".*theft.*--witness.*only if.*--without-nodes").MatchString(waiting))
+	})
 }
 
 func TestLedgerResumesIfAClaimantIsOlderThanCustodysAuthority(t *testing.T) {

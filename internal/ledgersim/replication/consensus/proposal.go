@@ -193,8 +193,10 @@ func (s *proposalSlot) decideProposal(now time.Time, objectionWindow time.Durati
 		return 0, fmt.Errorf("custody has no signers at block %d, so the directories may be older than the launch; start the nodes if the "+
 			"exchange was launched, and otherwise run kaldera ledger recover --without-nodes here", progress.Head.Height)
 	case progress.SupportWeight < progress.Threshold:
-		return 0, fmt.Errorf("signers of weight %d have confirmed block %d, expected %d; start their nodes, or if they cannot report, "+
-			"run kaldera ledger recover --without-nodes here", progress.SupportWeight, progress.Head.Height, progress.Threshold)
+		return 0, fmt.Errorf("signers of weight %d have confirmed block %d, expected %d; start the nodes of custody account %s; "+
+			"if its exchange has a successor, as after a theft, restart every replica with --witness and the successor's custody address; "+
+			"only if no exchange's signers can report, run kaldera ledger recover --without-nodes here, which waives every report",
+			progress.SupportWeight, progress.Head.Height, progress.Threshold, open.chain.Custody.Address)
 	case open.age < objectionWindow:
 		return 0, fmt.Errorf("nodes have %s to show a block after block %d", objectionWindow, progress.Head.Height)
 	case open.age < SeatTimeout && len(progress.MissingKeys) > 0:

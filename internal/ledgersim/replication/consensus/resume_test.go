@@ -589,7 +589,7 @@ func TestRecoveryOutlastsARestartAfterTheCopyOfANewerLog(t *testing.T) {
 	c.setReachableSigners(0)
 	c.recoverReplicas(consensus.Waivers{}, recovered...)
 	c.startReplicas(recovered...)
-	c.expectStallOfRunning("start their nodes")
+	c.expectStallOfRunning("start the nodes of custody account")
 	c.replicas[1].killProcess()
 	c.startReplicas(c.replicas[1])
 	c.runFor(stallMs)
