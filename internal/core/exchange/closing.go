@@ -16,8 +16,11 @@ const (
 	sweepQueueLengthMax = 2 * ledger.TransfersPerBlockMax
 	// lateRefundIntervalMs spaces the batches of late refunds. Each costs the operators gas, or a successor one of its blocks.
 	lateRefundIntervalMs = 30 * ledger.SecondMs
-	// lateQueueCapacityMin replaces a smaller PayoutQueueMax for late refunds, so that one block cannot fill the queue before a batch is due.
-	lateQueueCapacityMin = 2 * ledger.TransfersPerBlockMax
+	// A late deposit below WithdrawalMin is queued only among the first lateDustCountMax refunds, and the rising minimum begins at
+	// lateFreeCount, so dust cannot raise it. PayoutQueueMax scales neither: only gas bounds the deposits of an EVM block, and a
+	// snapshot's bound on payouts must cover both queues.
+	lateDustCountMax = 200_000
+	lateFreeCount    = 2 * lateDustCountMax
 )
 
 // closeAllOrders precedes the operations of the block. From the first block of a closing on, every market is halted.
@@ -98,14 +101,17 @@ func (x *executor) canRefundLateDeposit(transfer *ledger.Transfer, coin protocol
 	if memo, err := protocol.ParsePayoutMemo(transfer.Memo); !x.rules.RefundsLateDeposits || (err == nil && memo.Kind == protocol.DepositRefund) {
 		return false
 	}
-	queueCapacity := newPayoutCapacity(max(x.parameters[protocol.PayoutQueueMax], lateQueueCapacityMin))
-	return transfer.Amount >= queueCapacity.computePrice(x.outbox.CountLateRefunds(), x.catalog.Assets[coin].WithdrawalMin)
+	queuedCount, withdrawalMin := x.outbox.CountLateRefunds(), x.catalog.Assets[coin].WithdrawalMin
+	if transfer.Amount < withdrawalMin {
+		return queuedCount < lateDustCountMax
+	}
+	return transfer.Amount >= newPayoutCapacity(lateFreeCount).computePrice(queuedCount, withdrawalMin)
 }
 
 // areLateRefundsDue holds first in the block of the last other payment, so that the refunds can execute before operators stop their nodes.
-// From half of a full queue on it holds in every block, so that deposits cannot fill the queue while its batches execute.
+// From half of a full queue on it holds in every block, so that 500 deposits a block cannot fill the queue while its batches execute.
 func (x *executor) areLateRefundsDue() bool {
 	paidHeight := x.registry.Closing().PaidHeight
 	return paidHeight != 0 && ((x.checkpoint.Height-paidHeight)%x.registry.Profile().CountBlocks(lateRefundIntervalMs) == 0 ||
-		2*uint64(x.outbox.CountLateRefunds()) >= x.parameters[protocol.PayoutQueueMax])
+		2*uint64(x.outbox.CountLateRefunds()) >= min(x.parameters[protocol.PayoutQueueMax], lateDustCountMax))
 }

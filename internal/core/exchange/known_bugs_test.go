@@ -27,6 +27,12 @@ func TestExpectedFailureEveryLateDepositIsRefunded(t *testing.T) {
 	require.ExpectedFailure(t, "CORE-400", block.Rejections[0].Reason == protocol.ReasonDepositLost)
 }
 
+func TestExpectedFailureLateDustIsRefundedBehindAFullQueue(t *testing.T) {
+	network := startClosedNetwork(t, 1_000)
+	network.fillLateQueue(ledger.TransfersPerBlockMax+lateDustCountMax, 1)
+	require.ExpectedFailure(t, "CORE-400", network.queueLateRefunds(1, 1) == 0)
+}
+
 func TestExpectedFailureRulesVersion5RefundsALateDeposit(t *testing.T) {
 	genesis := newClosingGenesis()
 	genesis.Parameters[protocol.RulesVersion] = 5

@@ -60,21 +60,62 @@ func TestLateDepositsAreRefundedWithoutDelayingTheBonds(t *testing.T) {
 	checkRestartsAgree(t, network)
 }
 
-func TestDustNeitherExcludesNorDelaysALargeLateRefund(t *testing.T) {
+// lateDustCountMax queued refunds exclude further dust, and twice as many begin the rising minimum.
+const lateDustCountMax = 200_000
+
+// startClosedNetwork returns a closed exchange in which an amount of USD below unit is dust.
+func startClosedNetwork(t *testing.T, queueMax uint64) *testNetwork {
 	genesis := newClosingGenesis()
-	genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = 2*ledger.TransfersPerBlockMax, unit
+	genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = queueMax, unit
 	network := startPayingNetwork(t, genesis)
 	network.settleUntil(registry.StageClosed)
-	for range 3 { // The first block's refunds are sealed, and their batch stalls.
-		require.Equal(t, ledger.TransfersPerBlockMax, len(network.applyUnchecked(network.newDustDeposits(ledger.TransfersPerBlockMax)...).Queued))
+	return network
+}
+
+// queueLateRefunds applies one block with count deposits of amount, as only an EVM chain allows, and returns the number of refunds.
+func (n *testNetwork) queueLateRefunds(count int, amount uint64) int {
+	deposits := make([]ledger.IncludedTransaction, count)
+	for index := range deposits {
+		deposits[index] = n.NewDeposit(issuer, replaytest.USD, amount, "")
 	}
-	block := network.applyUnchecked(network.NewDeposit(issuer, replaytest.USD, 1, ""), network.NewDeposit(buyer, replaytest.USD, unit, ""))
-	require.Equal(t, protocol.ReasonDepositLost, block.Rejections[0].Reason)
-	require.Equal(t, protocol.ReasonVenueClosed, block.Rejections[1].Reason)
+	return len(n.applyUnchecked(deposits...).Queued)
+}
+
+// fillLateQueue queues count more refunds of amount.
+func (n *testNetwork) fillLateQueue(count int, amount uint64) {
+	const depositsPerBlock = 10_000
+	for ; count > 0; count -= depositsPerBlock {
+		expectedCount := min(count, depositsPerBlock)
+		if queuedCount := n.queueLateRefunds(expectedCount, amount); queuedCount != expectedCount {
+			n.t.Fatalf("%d deposits of %d base units got a refund, expected %d", queuedCount, amount, expectedCount)
+		}
+	}
+}
+
+// LAST-721
+func TestBlockWithMoreLateDustThanPayoutQueueMaxIsRefunded(t *testing.T) {
+	const depositCount = 1_200
+	network, paid := startClosedNetwork(t, 1_000), map[holding]uint64{}
+	network.applyBlock(network.newDustDeposits(depositCount)...)
+	for range 2 * lateRefundIntervalBlocks {
+		addPayments(paid, protocol.DepositRefund, network.applyBlock(network.includeOutstandingBatches()...))
+	}
+	require.Equal(t, map[holding]uint64{{issuer, replaytest.USD}: depositCount}, paid)
+}
+
+func TestDustNeitherExcludesNorDelaysALargeLateRefund(t *testing.T) {
+	network := startClosedNetwork(t, 2*ledger.TransfersPerBlockMax)
+	network.fillLateQueue(ledger.TransfersPerBlockMax+lateDustCountMax, 1) // The first refunds are sealed, and their batch stalls.
+	block := network.applyUnchecked(network.NewDeposit(issuer, replaytest.USD, unit-1, ""), network.NewDeposit(buyer, replaytest.USD, 2*unit, ""))
+	require.Equal(t, []protocol.Reason{protocol.ReasonDepositLost, protocol.ReasonVenueClosed}, listRejectionReasons(block))
+	// LAST-721: the dust takes no entry from the deposits of the minimum amount.
+	network.fillLateQueue(lateDustCountMax-1+8_192, unit)
+	require.Equal(t, 0, network.queueLateRefunds(1, 2*unit-1))
 	network.applyUnchecked(network.includeOutstandingBatches()...)
 	paid := map[holding]uint64{}
 	addPayments(paid, protocol.DepositRefund, network.applyUnchecked(network.includeOutstandingBatches()...))
-	require.Equal(t, map[holding]uint64{{buyer, replaytest.USD}: unit, {issuer, replaytest.USD}: ledger.TransfersPerBlockMax - 1}, paid)
+	const halfBatch = ledger.TransfersPerBlockMax / 2
+	require.Equal(t, map[holding]uint64{{buyer, replaytest.USD}: 2 * unit, {issuer, replaytest.USD}: halfBatch + (halfBatch-1)*unit}, paid)
 }
 
 func (n *testNetwork) newDustDeposits(count int) (deposits []ledger.IncludedTransaction) {
@@ -87,10 +128,7 @@ func (n *testNetwork) newDustDeposits(count int) (deposits []ledger.IncludedTran
 // CORE-400: dust takes every slot that custody leaves. LARGE-700: one block's transfers can exceed half of payout_queue_max.
 func TestDustCannotFillTheQueueOfLateRefundsWhileItsBatchesExecute(t *testing.T) {
 	for _, queueMax := range []uint64{1, 400, 900, 1_000, 2_000} {
-		genesis := newClosingGenesis()
-		genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = queueMax, unit
-		network := startPayingNetwork(t, genesis)
-		network.settleUntil(registry.StageClosed)
+		network := startClosedNetwork(t, queueMax)
 		// With full blocks of dust, these bring the queue to its longest length at which no batch is due.
 		network.applyUnchecked(network.newDustDeposits(int(queueMax-1) / 2 % ledger.TransfersPerBlockMax)...)
 		for range 3 * lateRefundIntervalBlocks {
@@ -100,6 +138,14 @@ func TestDustCannotFillTheQueueOfLateRefundsWhileItsBatchesExecute(t *testing.T)
 			}
 			require.Equal(t, freeSlots, len(network.applyUnchecked(append(batches, network.newDustDeposits(freeSlots)...)...).Queued))
 		}
+	}
+}
+
+func TestLateRefundsAreDueBeforeDustIsLostWithALargePayoutQueueMax(t *testing.T) {
+	network := startClosedNetwork(t, 10_000_000)
+	network.fillLateQueue(lateDustCountMax/2+3*ledger.TransfersPerBlockMax, 1)
+	for range 2 {
+		require.Equal(t, ledger.TransfersPerBlockMax, len(network.applyUnchecked(network.includeOutstandingBatches()...).Sealed[0].Payouts))
 	}
 }
 

@@ -65,7 +65,7 @@ func settleWithLateDeposits(t *rapid.T, network *testNetwork) []*event.Block {
 	}
 	if network.chain.State().Signers().Rules().RefundsLateDeposits {
 		for range rapid.IntRange(0, 8).Draw(t, "late deposit count") {
-			amount := rapid.Uint64Range(unit, 9*unit).Draw(t, "late deposit amount")
+			amount := rapid.OneOf(rapid.Uint64Range(unit, 9*unit), rapid.Uint64Range(1, unit-1)).Draw(t, "late deposit amount")
 			applyBlock(network.NewDeposit(sender, replaytest.USD, amount, ""))
 			expectedAmount += amount
 		}

@@ -9,6 +9,9 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
+// The rules refund a late deposit behind fewer than lateFreeCount refunds, or lateDustCountMax if it is below WithdrawalMin.
+const lateDustCountMax, lateFreeCount = 200_000, 400_000
+
 // closingBook is the audit's own account of a closing.
 type closingBook struct {
 	// Height is the block in which venue_closed took effect, or 0.
@@ -62,7 +65,8 @@ func (a *Auditor) bookLostDeposit(sender ledger.Address, coin protocol.AssetID, 
 	a.Closing.LostAmounts[coin] += transfer.Amount
 	memo, err := protocol.ParsePayoutMemo(transfer.Memo)
 	isRefund := err == nil && memo.Kind == protocol.DepositRefund
-	isQueueFull := a.Closing.LateCount >= max(a.getRegistry().GetParameter(protocol.PayoutQueueMax), 2*ledger.TransfersPerBlockMax)
+	isDust := transfer.Amount < a.genesis.Assets[coin].WithdrawalMin
+	isQueueFull := a.Closing.LateCount >= lateFreeCount || (isDust && a.Closing.LateCount >= lateDustCountMax)
 	if a.getRegistry().Rules().RefundsLateDeposits && !isRefund && !isQueueFull {
 		a.addViolation(PromiseDeposits, "the deposit of %s from %s was not refunded, although only %d late refunds are unpaid",
 			a.formatAmount(coin, transfer.Amount), sender, a.Closing.LateCount)

@@ -50,6 +50,26 @@ func TestBrokenClosingRuleIsReported(t *testing.T) {
 	}
 }
 
+// LAST-721
+func TestLostLateDepositIsExcusedOnlyByAFullQueueForItsAmount(t *testing.T) {
+	const withdrawalMin = 10
+	for _, scenario := range []struct {
+		lateCount, amount uint64
+		isExcused         bool
+	}{{199_999, withdrawalMin - 1, false}, {200_000, withdrawalMin - 1, true}, {399_999, withdrawalMin, false}, {400_000, withdrawalMin, true}} {
+		genesis := replaytest.NewGenesis(operatorCount, 2)
+		genesis.Parameters[protocol.PayoutQueueMax], genesis.Assets[replaytest.USD].WithdrawalMin = 1_000, withdrawalMin
+		f := newFixtureAt(t, genesis)
+		f.produceBlock()
+		f.Closing.LateCount = scenario.lateCount
+		if f.bookLostDeposit(bob, replaytest.USD, &ledger.Transfer{Amount: scenario.amount}); scenario.isExcused {
+			f.expectViolations(Conditions{})
+		} else {
+			f.expectViolations(Conditions{}, "P3 was not refunded")
+		}
+	}
+}
+
 func TestListingThatLapsesAfterTheClosingIsNoViolation(t *testing.T) {
 	genesis := replaytest.NewGenesis(operatorCount, 2)
 	genesis.Parameters[protocol.ClosingNoticeBlocks], genesis.Parameters[protocol.NoticeBlocks] = 3, 1
