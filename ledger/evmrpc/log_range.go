@@ -95,7 +95,7 @@ func (h *bloomHeader) hasNoLogs() bool {
 }
 
 // readBlock returns a superset of the logs of each filter in the canonical block with number, and all its logs if the endpoint has
-// served its receipts. It names the block by its hash, so a backend that lacks it fails.
+// served them. It names the block by its hash, so a backend that lacks it fails.
 func (c *Client) readBlock(ctx context.Context, number uint64, filters []LogFilter) (lists [][]Log, blockLogs []Log, err error) {
 	err = c.Retry(ctx, func() error {
 		lists = make([][]Log, len(filters))
@@ -103,11 +103,11 @@ func (c *Client) readBlock(ctx context.Context, number uint64, filters []LogFilt
 		if err != nil || header.hasNoLogs() {
 			return err
 		}
-		if blockLogs = c.requestReceiptLogs(ctx, header.Hash); len(blockLogs) > 0 {
+		if blockLogs, err = c.requestAllLogs(ctx, header.Hash); err != nil || len(blockLogs) > 0 {
 			lists = slices.Repeat([][]Log{blockLogs}, len(filters))
-			return nil
+			return err
 		}
-		// Any contract's logs can raise the receipts above responseBytesMax or the endpoint's own limit.
+		// Any contract's logs can raise both replies above responseBytesMax or the endpoint's own limit.
 		for index, filter := range filters {
 			if lists[index], err = c.requestLogs(ctx, []Data{filter.Contract[:]}, filter.Topics, map[string]any{"blockHash": header.Hash}); err != nil {
 				return err
@@ -121,16 +121,27 @@ func (c *Client) readBlock(ctx context.Context, number uint64, filters []LogFilt
 	return lists, blockLogs, nil
 }
 
-// requestReceiptLogs returns every log of the block with hash, or nil if the request fails.
-func (c *Client) requestReceiptLogs(ctx context.Context, hash Hash) (logs []Log) {
+// requestAllLogs returns every log of the block with hash, whose bloom filter is not empty, or nil if the endpoint refuses both
+// requests for them. An empty reply contradicts that filter, so it is an error unless the other reply has logs.
+func (c *Client) requestAllLogs(ctx context.Context, hash Hash) (logs []Log, err error) {
 	var receipts []Receipt
-	if c.Call(ctx, &receipts, "eth_getBlockReceipts", hash) != nil {
-		return nil
-	}
+	receiptsErr := c.Call(ctx, &receipts, "eth_getBlockReceipts", hash)
 	for _, receipt := range receipts {
 		logs = append(logs, receipt.Logs...)
 	}
-	return logs
+	if receiptsErr == nil && len(logs) > 0 {
+		return logs, nil
+	}
+	var unfiltered []Log
+	logsErr := c.Call(ctx, &unfiltered, "eth_getLogs", map[string]any{"blockHash": hash})
+	switch {
+	case logsErr == nil && len(unfiltered) > 0:
+		return unfiltered, nil
+	case receiptsErr == nil || logsErr == nil:
+		return nil, fmt.Errorf("the logs in its bloom filter are %w", ErrNotFound)
+	default:
+		return nil, nil
+	}
 }
 
 // requestRange returns a superset of the logs of each filter, from block firstNumber to that of sentinel. isComplete is false if the

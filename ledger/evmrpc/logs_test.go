@@ -31,6 +31,10 @@ type logEndpoint struct {
 	// The receipts of block oversizedNumber exceed responseBytesMax.
 	oversizedNumber Quantity
 	refusesReceipts bool
+	// needsAddress refuses a request for the logs of all contracts.
+	needsAddress bool
+	// The receipts, or the logs, of the blocks up to these numbers are empty lists.
+	emptyReceiptsNumber, emptyLogsNumber Quantity
 	// Unless failurePeriod is 0, one of that many requests gets the result null.
 	failurePeriod, requestCount int
 }
@@ -71,12 +75,20 @@ func (e *logEndpoint) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		response["result"] = []Receipt{{Logs: append(e.getBlockLogs(e.oversizedNumber), Log{Data: make(Data, responseBytesMax/2)})}}
 	case isReceiptRequest && e.refusesReceipts:
 		response["error"] = Error{-32601, "the method does not exist"}
+	case isReceiptRequest && Quantity(hash[0]) <= e.emptyReceiptsNumber:
+		response["result"] = []Receipt{}
 	case isReceiptRequest:
 		response["result"] = []Receipt{{Logs: e.getBlockLogs(Quantity(hash[0]))}}
 	case json.Unmarshal(call.Params[0], &number) == nil:
 		response["result"] = bloomHeader{Hash{byte(number)}, Data{byte(len(e.getBlockLogs(number)))}}
 	case e.rangeMax > 0 && filter.ToBlock-filter.FromBlock >= e.rangeMax:
 		response["error"] = Error{-32005, "range is too large"}
+	case filter.Address == nil && (e.needsAddress || filter.ToBlock == e.oversizedNumber):
+		response["error"] = Error{-32005, "too many logs"}
+	case filter.ToBlock <= e.emptyLogsNumber:
+		response["result"] = []Log{}
+	case filter.Address == nil:
+		response["result"] = e.getBlockLogs(filter.ToBlock)
 	default:
 		logs := []Log{}
 		for number := filter.FromBlock; number <= min(filter.ToBlock, e.head) && (e.rangeHead == 0 || filter.BlockHash != nil || number <= e.rangeHead); number++ {
@@ -108,6 +120,8 @@ func TestListLogsIsCompleteDespiteLimitsFailuresAndLag(t *testing.T) {
 		"null results": {head: 200, failurePeriod: 3}, "lag": {head: 185, headStep: 5}, "load balancer": {head: 200, rangeHead: 120},
 		// LAG-700
 		"oversized receipts": {head: 200, rangeHead: 120, oversizedNumber: 200}, "no receipts": {head: 200, rangeHead: 120, refusesReceipts: true},
+		"only filtered logs": {head: 200, rangeHead: 120, refusesReceipts: true, needsAddress: true},
+		"empty receipts":     {head: 200, rangeHead: 120, emptyReceiptsNumber: 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			numbers := require.Value(endpoint.listBlockNumbers(t))
@@ -150,4 +164,19 @@ func TestListLogsOfAQuietContractIsCompleteBehindALoadBalancer(t *testing.T) {
 func TestListLogsFailsForABackendThatStaysBehind(t *testing.T) {
 	_, err := (&logEndpoint{head: 185}).listBlockNumbers(t)
 	require.ErrorContains(t, err, "unknown block")
+}
+
+// LAST-723
+func TestListLogsFailsIfEmptyRepliesContradictTheBloomFilter(t *testing.T) {
+	for name, endpoint := range map[string]*logEndpoint{
+		"empty receipts":     {head: 200, emptyReceiptsNumber: 200, emptyLogsNumber: 200},
+		"no receipts":        {head: 200, refusesReceipts: true, emptyLogsNumber: 200},
+		"only filtered logs": {head: 200, needsAddress: true, emptyReceiptsNumber: 200, emptyLogsNumber: 200},
+		"old blocks":         {head: 200, rangeMax: 1, emptyReceiptsNumber: 50, emptyLogsNumber: 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := endpoint.listBlockNumbers(t)
+			require.ErrorContains(t, err, "the logs in its bloom filter")
+		})
+	}
 }
