@@ -58,6 +58,7 @@ type Client struct {
 	evmEndpoint *evmrpc.Client
 	// unconfirmedIDs holds the last transactions whose calls returned an *UnconfirmedError, and that have not failed since.
 	unconfirmedIDs *lru.Cache[ledger.Hash, struct{}]
+	rulesPolls     *rulesPollCache
 }
 
 // New returns a client of the nodes at nodeURLs, in order of preference. It performs no I/O.
@@ -68,7 +69,7 @@ func New(nodeURLs ...string) (*Client, error) {
 	}
 	unconfirmedIDs, err := lru.New[ledger.Hash, struct{}](unconfirmedCountMax)
 	caller := nodepool.Caller{Pool: pool, HTTPClient: httpclient.New(), BodyBytesMax: nodepool.ResponseBytesMax, Timeout: nodepool.RequestTimeout}
-	return &Client{caller: caller, connections: new(connections), unconfirmedIDs: unconfirmedIDs}, err
+	return &Client{caller: caller, connections: new(connections), unconfirmedIDs: unconfirmedIDs, rulesPolls: new(rulesPollCache)}, err
 }
 
 // WithMinHeight returns a view of c whose reads of the exchange reflect at least block height. Use

@@ -44,14 +44,17 @@ func (s *Sender) acceptsConditions() bool {
 // getExchangeConditions returns the conditions that keep a successor from executing operations. An EVM chain's id names the
 // exchange already, and a key rotation is meant for every exchange.
 func (s *Sender) getExchangeConditions(operations []ledger.Operation) protocol.Conditions {
-	if !s.acceptsConditions() || s.chainID.IsEVM() || slices.ContainsFunc(operations, func(operation ledger.Operation) bool { return operation.Authority != nil }) {
+	if s.chainID.IsEVM() || slices.ContainsFunc(operations, func(operation ledger.Operation) bool { return operation.Authority != nil }) {
 		return protocol.Conditions{}
 	}
 	return protocol.Conditions{ExchangeID: protocol.ComputeExchangeID(s.network.CustodyAddress)}
 }
 
-// attachExchangeID returns operations with getExchangeConditions.
+// attachExchangeID returns operations with getExchangeConditions, if the rules accept them.
 func (s *Sender) attachExchangeID(operations []ledger.Operation) []ledger.Operation {
+	if !s.acceptsConditions() {
+		return operations
+	}
 	return s.getExchangeConditions(operations).Attach(operations)
 }
 
@@ -65,7 +68,7 @@ func outrunsClock(chainID ledger.ChainID, intervalMs uint64) bool {
 // returns its requests for the dead-man switch. It needs the mutex.
 func (s *Sender) attachCallConditions(call *traderCall) (operations []ledger.Operation, requests []switchRequest) {
 	operations = slices.Clone(call.request.Operations)
-	conditions, acceptsConditions := s.getExchangeConditions(operations), s.acceptsConditions()
+	conditions, acceptsConditions := s.getExchangeConditions(operations), call.needsConditions || s.acceptsConditions()
 	head, _ := s.heads.GetNewest()
 	if head.IntervalMs == 0 && s.verifier != nil { // No client can verify a header on an EVM chain.
 		head.IntervalMs = s.verifier.Network().Profile.IntervalMs()

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -30,6 +32,7 @@ func TestRunningTraderAttachesConditionsAfterTheirActivation(t *testing.T) {
 	for _, hasStreams := range []bool{true, false} {
 		runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
 			f.hasStreams = hasStreams
+			f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion - 1)
 			require.Equal(t, protocol.Conditions{}, f.readConditions(protocol.PlaceOrder{}))
 			f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
 			time.Sleep(liveStatusTime)
@@ -45,10 +48,38 @@ func TestRunningTraderAttachesConditionsAfterTheirActivation(t *testing.T) {
 	}
 }
 
+// LAST-711: the selected node is the first, and always reports version 5.
+func TestOneNodeCannotDecideWhetherAnOrderHasConditions(t *testing.T) {
+	for _, scenario := range []struct {
+		versions    []string
+		third       nodeBehavior
+		hasDeadline bool
+	}{
+		{[]string{"5", "6", "6"}, honest, true},
+		{[]string{"5", "6", "6"}, refusesConnections, true},
+		{[]string{"5", "6", "5"}, honest, false},
+		{[]string{"5", "5", "5"}, refusesConnections, false},
+	} {
+		runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+			f.setBehaviors(honest, honest, scenario.third)
+			f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion - 1)
+			f.alterResource = func(request *http.Request, resource any) any {
+				if network, isNetwork := resource.(*api.Network); isNetwork {
+					network.Parameters[protocol.RulesVersion.String()] = scenario.versions[require.Value(strconv.Atoi(request.URL.Host))]
+				}
+				return resource
+			}
+			conditions := f.readConditions(protocol.PlaceOrder{})
+			require.Equal(t, scenario.hasDeadline, !conditions.PlacementDeadline.IsZero())
+			require.Equal(t, scenario.hasDeadline, !conditions.ExchangeID.IsZero())
+			require.Equal(t, protocol.Conditions{}, f.readConditions(protocol.CancelOrder{ID: 1}))
+		})
+	}
+}
+
 // CANCEL-702
 func TestNodeCannotLengthenAPlacementDeadlineByWithholdingHeaders(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
 		time.Sleep(liveStatusTime)
 		f.sender.update(func() { f.sender.heads, f.sender.network.BlockIntervalMs = verify.NewHeads(nil), reportedIntervalMsMax })
 		expected := protocol.NewPlacementDeadline(getNowMs(), ledger.DefaultIntervalMs)
@@ -70,7 +101,6 @@ func newTestSwitch(duration time.Duration) protocol.ScheduleCancelAll {
 
 func TestOrderNeedsTheSwitchWhileThatShouldRun(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
 		needsSwitch := func(preceding ...protocol.Operation) bool {
 			return f.readConditions(append(preceding, protocol.PlaceOrder{})...).NeedsSwitch
 		}
@@ -97,7 +127,6 @@ func TestOrderNeedsTheSwitchWhileThatShouldRun(t *testing.T) {
 
 func TestOrderThatWaitsPastTheEndOfItsSwitchStillNeedsIt(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
 		f.readConditions(newTestSwitch(2 * time.Second))
 		release := f.blockNextPreflight()
 		f.startOrder()
@@ -111,7 +140,6 @@ func TestOrderThatWaitsPastTheEndOfItsSwitchStillNeedsIt(t *testing.T) {
 
 func TestOrderThatWaitsPastTheFinalRejectionOfItsSwitchStillNeedsIt(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
 		f.setBehaviors(reportsRejections)
 		f.readConditions(newTestSwitch(time.Minute))
 		f.base.produceBlocks(1)
@@ -128,7 +156,6 @@ func TestOrderThatWaitsPastTheFinalRejectionOfItsSwitchStillNeedsIt(t *testing.T
 
 func TestOrderNeedsTheSwitchWhoseRemovalIsProvisionallyRejected(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion)
 		f.readConditions(newTestSwitch(time.Minute))
 		f.base.produceBlocks(finalBlocks)
 		f.setBehaviors(reportsRejections)

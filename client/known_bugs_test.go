@@ -83,3 +83,12 @@ func TestExpectedFailureCancelSurvivesALongFalseGap(t *testing.T) {
 		require.ExpectedFailure(t, "LAST-722", getCancelError() != nil)
 	})
 }
+
+// The network's version cannot matter, because the client sees only what its one reachable node reports.
+func TestExpectedFailureOrderHasADeadlineIfItsOnlyNodeUnderstatesTheRules(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest, refusesConnections, refusesConnections)
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion - 1)
+		require.ExpectedFailure(t, "LAST-711", f.readConditions(protocol.PlaceOrder{}).PlacementDeadline.IsZero())
+	})
+}

@@ -117,6 +117,7 @@ type memoryNodes struct {
 func newMemoryNodes(base *memoryLedger, behaviors ...nodeBehavior) *memoryNodes {
 	network := &memoryNodes{base: base, nodes: make([]memoryNode, len(behaviors)), genesisHash: testGenesisHash}
 	network.setBehaviors(behaviors...)
+	network.rulesVersion.Store(protocol.ConditionsRulesVersion)
 	return network
 }
 
@@ -146,7 +147,7 @@ func newTestNetwork() *api.Network {
 	}
 	return &api.Network{
 		NetworkID: described.ComputeID(), Descriptor: described.Encode(), ChainID: testChainID, BlockIntervalMs: testBlockIntervalMs,
-		Parameters: map[string]string{protocol.RulesVersion.String(): "5"},
+		GenesisHash: testGenesisHash, Parameters: map[string]string{protocol.RulesVersion.String(): "5"},
 	}
 }
 

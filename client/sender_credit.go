@@ -38,6 +38,12 @@ func (s *Sender) sendCall(ctx context.Context, call *traderCall, request Request
 		return err
 	}
 	isUrgent := !call.isOrder && api.IsUrgent(request.Operations)
+	if !isUrgent {
+		var err error
+		if call.needsConditions, err = s.confirmConditions(ctx, request.Operations); err != nil {
+			return err
+		}
+	}
 	if !isUrgent && call.undoesCalls {
 		if err := s.waitForSupersededCalls(ctx, call.registration); err != nil {
 			return err

@@ -43,6 +43,8 @@ type traderCall struct {
 	request Request
 	// awaitsMempool is set if the caller must hear of the admission to the mempool.
 	awaitsMempool bool
+	// needsConditions is the result of confirmConditions. It is false for an urgent call, which waits for no other node.
+	needsConditions bool
 	// deadline ends the wait of an order for capacity.
 	deadline time.Duration
 	// entry is nil while the call waits for credit, and if it has failed with unsentErr.

@@ -23,8 +23,8 @@ function buildPlacement(needsSwitch = false): Conditions {
   return { exchangeId, placementDeadline: { timeMs: Date.now() + 24_000, durationMs: 24_000 }, needsSwitch };
 }
 
-/** Starts a client of a node that admits everything. The clocks stand still until a test advances them. */
-async function startClient(rulesVersion: number) {
+/** Starts a client of a node that admits everything. Its other nodes report otherVersions. The clocks stand still until a test advances them. */
+async function startClient(rulesVersion: number, ...otherVersions: number[]) {
   vi.useFakeTimers({ toFake: ["Date"], now: NOW_MS });
   onTestFinished(() => void (vi.useRealTimers(), vi.restoreAllMocks()));
   const [ledger, parameters] = [new FakeLedger(), { rules_version: String(rulesVersion) }];
@@ -33,7 +33,14 @@ async function startClient(rulesVersion: number) {
   );
   Object.assign(node.network, { parameters, block_interval_ms: 3000 });
   const beforeSubmit = vi.fn<(record: SubmissionRecord) => void>();
-  const client = createClient([node], { beforeSubmit });
+  const otherNodes = await Promise.all(
+    otherVersions.map(async (version) => {
+      const other = await startFakeNode();
+      Object.assign(other.network, { parameters: { rules_version: String(version) } });
+      return other;
+    }),
+  );
+  const client = createClient([node, ...otherNodes], { beforeSubmit });
   const market = (await client.loadNetwork()).catalog.getMarket("KAL/COIN");
   const order: Operation = {
     kind: "place_order",
@@ -57,6 +64,23 @@ test("operations get their conditions once the client has noticed rules version 
   await vi.waitFor(() => expectConditions(order, buildPlacement()), { timeout: 20_000 });
   await expectConditions(CANCEL, { exchangeId });
 });
+
+// LAST-711
+test.each([
+  { versions: [6, 6], hasConditions: true },
+  { versions: [6], hasConditions: true },
+  { versions: [6, 5], hasConditions: false },
+  { versions: [5], hasConditions: false },
+])(
+  "if its node reports rules version 5 and the others $versions, an order has conditions: $hasConditions",
+  async ({ versions, hasConditions }) => {
+    const { order, expectConditions } = await startClient(5, ...versions);
+    // A socket can miss the poll's timeout on a busy machine.
+    vi.spyOn(AbortSignal, "timeout").mockImplementation(() => new AbortController().signal);
+    await expectConditions(order, hasConditions ? buildPlacement() : {});
+    await expectConditions(CANCEL, {});
+  },
+);
 
 test("an order needs the dead-man switch while the last one that was sent should be running", async () => {
   const { client, beforeSubmit, order, expectConditions } = await startClient(6);
@@ -93,7 +117,7 @@ test("on an EVM chain, a payment to another account names a wallet from rules ve
   const readSuffix = async (version: number, to: string): Promise<number[]> => {
     const trust = { reportedRules: { version }, getHead: () => undefined, getTimeMs: () => NOW_MS } as unknown as Trust;
     const payload = encodeOperation({ kind: "withdraw", asset: 0, amount: 1n, to, memo: "" });
-    const policy = new ConditionPolicy({ getNetwork: vi.fn() }, trust, account);
+    const policy = new ConditionPolicy({ getNetwork: vi.fn(), pollRulesVersion: vi.fn() }, trust, account);
     let suffix: number[] = [];
     await policy.sendOperations(
       [{ kind: "data", payload }],
@@ -111,7 +135,7 @@ test("on an EVM chain, a payment to another account names a wallet from rules ve
 test("an order needs a rejected switch unless that rejection was final before the order's call", async () => {
   const { order } = await startClient(6);
   const trust = { reportedRules: { version: 6 }, getHead: () => undefined, getTimeMs: Date.now } as unknown as Trust;
-  const policy = new ConditionPolicy({ getNetwork: vi.fn() }, trust, generateKey().address);
+  const policy = new ConditionPolicy({ getNetwork: vi.fn(), pollRulesVersion: vi.fn() }, trust, generateKey().address);
   const sendOperation = async (operation: Operation, callTimeMs = Date.now()) => {
     const [submission, send] = [new Submission({} as SubmissionRecord), vi.fn()];
     const context = { custodyAddress: CUSTODY_ADDRESS, callTimeMs, callHeight: 0 };

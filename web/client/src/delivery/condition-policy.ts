@@ -10,6 +10,7 @@ import { STANDARD_INTERVAL_MS } from "../proof/genesis.js";
 import { appendConditions, canPlaceOrder, computeExchangeId } from "../protocol/conditions.js";
 import { computePlacementDurationMs, CONDITIONS_RULES_VERSION } from "../protocol/conditions.js";
 import { type OperationSummary, summarizeOperation } from "../protocol/operation.js";
+import { classifyOperations, type Content } from "./record.js";
 import type { Submission } from "./submission.js";
 
 /** While the rules lack conditions, a call reads them again once the last read is this old. */
@@ -51,9 +52,13 @@ export class ConditionPolicy {
   readonly #isEvm: boolean;
   #readTimeMs = -Infinity;
   #read: Promise<unknown> | undefined;
+  /** Whether an order gets its conditions even if the last node has reported older rules. */
+  #hasConfirmedConditions = false;
+  #pollTimeMs = -Infinity;
+  #poll: Promise<unknown> | undefined;
 
   constructor(
-    private readonly api: Pick<NodeApi, "getNetwork">,
+    private readonly api: Pick<NodeApi, "getNetwork" | "pollRulesVersion">,
     private readonly trust: Trust,
     account: string,
   ) {
@@ -65,11 +70,12 @@ export class ConditionPolicy {
   async refreshRules(operations: Operations): Promise<void> {
     const readTimeMs = Math.max(this.#readTimeMs, this.trust.reportedRules.timeMs);
     if (!this.#hasConditions() && performance.now() - readTimeMs >= RULES_AGE_MS_MAX) this.#readRules();
-    if (!this.#read) return;
-    const summaries = operations.flatMap((entry) => (entry.kind === "data" ? [summarizeOperation(entry.payload)] : []));
-    if (summaries.some((summary) => canPlaceOrder(summary) || this.#paysOtherWallet(summary))) {
+    const content = classifyOperations(operations);
+    const polling = placesOrders(content) ? this.#confirmConditions() : undefined;
+    if (this.#read && content.summaries.some((summary) => canPlaceOrder(summary) || this.#paysOtherWallet(summary))) {
       await waitWithTimeout(this.#read, RULES_WAIT_MS);
     }
+    if (polling) await polling;
   }
 
   /** Passes operations with their conditions to send. Call it in the order in which they will execute. */
@@ -83,13 +89,15 @@ export class ConditionPolicy {
     const exchangeId = isRotation ? undefined : computeExchangeId(custodyAddress);
     const followsClock = !outrunsClock(this.trust.network?.chainId, this.trust.reportedNetwork?.block_interval_ms);
     const placementDeadline = followsClock ? { timeMs: this.trust.getTimeMs() + durationMs, durationMs } : undefined;
+    const hasConditions =
+      this.#hasConditions() || (this.#hasConfirmedConditions && placesOrders(classifyOperations(operations)));
     const requests: SwitchRequest[] = [];
     const conditional = operations.map((operation, operationIndex): Operations[number] => {
       if (operation.kind !== "data") return operation;
       const summary = summarizeOperation(operation.payload);
       const { account = this.#account, switchEnd: end } = summary;
       if (end) requests.push(this.#addSwitchRequest(account, { end, operationIndex }));
-      if (!this.#hasConditions()) return operation;
+      if (!hasConditions) return operation;
       const needsSwitch = followsClock && this.#isSwitchRunning(account, callTimeMs, callHeight);
       const conditions = { exchangeId, placementDeadline, needsSwitch, namesWallet: this.#paysOtherWallet(summary) };
       return { kind: "data", payload: appendConditions(operation.payload, conditions) };
@@ -119,6 +127,22 @@ export class ConditionPolicy {
 
   #hasConditions(): boolean {
     return this.trust.reportedRules.version >= CONDITIONS_RULES_VERSION;
+  }
+
+  /** Sets #hasConfirmedConditions, so that no single node can deny them. It returns a promise while it asks other nodes. */
+  #confirmConditions(): Promise<unknown> | undefined {
+    if (this.#hasConditions()) {
+      [this.#hasConfirmedConditions, this.#pollTimeMs] = [true, -Infinity];
+      return undefined;
+    }
+    if (performance.now() - this.#pollTimeMs >= RULES_AGE_MS_MAX) {
+      this.#pollTimeMs = performance.now();
+      this.#poll ??= this.api
+        .pollRulesVersion(CONDITIONS_RULES_VERSION)
+        .then((isConfirmed) => (this.#hasConfirmedConditions = isConfirmed))
+        .finally(() => (this.#poll = undefined));
+    }
+    return this.#poll;
   }
 
   #computeDurationMs(): number {
@@ -186,6 +210,11 @@ export class ConditionPolicy {
  * An EVM block's timestamp exceeds its parent's by at least a second. The interval is a node's word, so it counts only for a devnet. */
 export function outrunsClock(chainId = "", intervalMs = 0): boolean {
   return chainId.startsWith(DEVNET_CHAIN_ID_PREFIX) && intervalMs > 0 && intervalMs < 1000;
+}
+
+/** A ladder without quotes only cancels. */
+function placesOrders({ kind, summaries }: Content): boolean {
+  return kind === "other" && summaries.some(canPlaceOrder);
 }
 
 function isRejected({ submission, operationIndex }: SwitchRequest): boolean {

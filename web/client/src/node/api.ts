@@ -6,6 +6,8 @@ import { isBehind, type NodePool } from "./pool.js";
 const STATEMENT_TIMEOUT_MS = 300_000;
 /** A live node that is not stale lags by no more than this. */
 const CURRENT_LAG_BLOCKS_MAX = 20;
+/** The number of equal answers that one dishonest node cannot supply. */
+const AGREEING_NODE_COUNT = 2;
 
 export interface PageQuery {
   limit?: number;
@@ -59,6 +61,23 @@ export class NodeApi {
 
   getNetwork(): Promise<wire.Network> {
     return this.#pool.get("/v1/network");
+  }
+
+  /**
+   * Reports whether the rules have at least versionMin, according to the first two nodes that agree. A tie counts for versionMin.
+   * The result is false with one node, which has nobody to contradict it.
+   */
+  async pollRulesVersion(versionMin: number): Promise<boolean> {
+    if (this.#pool.nodeCount === 1) return false;
+    const genesisHash = this.#pool.trust.reportedNetwork?.genesis_hash;
+    let [acceptingCount, denyingCount] = [0, 0];
+    await this.#pool.pollNodes<wire.Network>("/v1/network", ({ genesis_hash, parameters, stale }) => {
+      if (genesis_hash !== genesisHash) return false;
+      if (Number(parameters.rules_version) >= versionMin) acceptingCount++;
+      else if (!stale) denyingCount++;
+      return Math.max(acceptingCount, denyingCount) >= AGREEING_NODE_COUNT;
+    });
+    return acceptingCount > 0 && acceptingCount >= denyingCount;
   }
 
   listMarkets(): Promise<wire.Page<wire.Market>> {

@@ -25,6 +25,9 @@ const REQUEST_PROBE_INTERVAL_MS = 400;
 const PROBE_TIMEOUT_MS = 500;
 const STATUS_READ_TIMEOUT_MS = 8000;
 const PROBED_NODES_MAX = 8;
+/** The Go client has the same values. */
+const POLL_TIMEOUT_MS = 1000;
+const POLLED_NODES_MAX = 4;
 /** No node can make the client wait for longer than this. */
 const RETRY_AFTER_MS_MAX = 10_000;
 const HEAD_HEADER = "Kaldera-Head";
@@ -151,6 +154,22 @@ export class NodePool {
     rejectOtherExchange(failures);
     const isDeclined = (error: unknown): boolean => getRetryAfterMs(error) !== undefined;
     throw failures.find((error) => error instanceof BadResponse) ?? failures.find(isDeclined) ?? failures[0];
+  }
+
+  /**
+   * Reads path from the selected node and the next ones at once, to check a statement that no proof supports. It passes each
+   * answer to addAnswer, until that returns true, each node has answered or failed, or POLL_TIMEOUT_MS has passed. It changes no selection.
+   */
+  async pollNodes<T>(path: string, addAnswer: (answer: T) => boolean): Promise<void> {
+    const controller = new AbortController();
+    const signal = AbortSignal.any([this.closeSignal, controller.signal]);
+    // Without a listener of its own, Node.js can collect a timeout's signal before it aborts.
+    AbortSignal.timeout(POLL_TIMEOUT_MS).addEventListener("abort", () => controller.abort());
+    const readAnswer = async (url: string): Promise<void> => {
+      const answer = (await (await this.#fetchResponse(url, path, { signal })).json()) as T;
+      if (!signal.aborted && addAnswer(answer)) controller.abort();
+    };
+    await Promise.allSettled(this.#listFromCurrent().slice(0, POLLED_NODES_MAX).map(readAnswer));
   }
 
   /** waitMs is for how long path asks the node to hold the request. */
