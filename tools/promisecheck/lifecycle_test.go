@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -10,7 +11,7 @@ import (
 )
 
 // lifecycleFixture is a real record of `run-local lifecycle` with 9 traders. To keep it small, it lacks trials, stages and the replicas'
-// statuses, and has only node 1's statuses and networks.
+// statuses, and has only node 1's statuses, networks and signers.
 const lifecycleFixture = "testdata/record-lifecycle.jsonl.gz"
 
 func replaceEndings(clientName, oldEnding, newEnding string) func(*record) {
@@ -63,6 +64,20 @@ func removeOperations[T protocol.Operation]() func(*record) {
 	})
 }
 
+// addToOperatorPayouts adds units[index] to each closing payout of the genesis operator with that index.
+func addToOperatorPayouts(units ...int64) func(*record) {
+	return func(f *record) {
+		for index, addend := range units {
+			editLedgerOperations(func(operation *ledger.Operation) {
+				if transfer := operation.Transfer; transfer != nil && transfer.To == f.Genesis.Operators[index].Owner &&
+					strings.HasPrefix(transfer.Memo, "kaldera:"+protocol.ClosingPayout.String()) {
+					transfer.Amount = uint64(int64(transfer.Amount) + addend)
+				}
+			})(f)
+		}
+	}
+}
+
 func listOtherClientCorruptions() []corruption {
 	return []corruption{
 		{"other-clients", "cli reported", replaceEndings(clientCLI, endingAccepted, endingRejected)},
@@ -102,6 +117,19 @@ func listLifecycleCorruptions() []corruption {
 		{"closing", "units of USD after the closing", editAccountEvents(func(events *api.AccountEvents) { events.Payouts = nil })},
 		{"closing", "before the payment", replaceInReads("status", `"stage":"(refunding|paying)"`, `"stage":"closed"`)},
 		{"closing", "more than the fees", editFills(func(fill *api.Fill) { fill.Fee = "0.000" })},
+		{"closing", "was paid", addToOperatorPayouts(-1)},
+		{"closing", "was paid", addToOperatorPayouts(-1, 1)},
+		{"closing", "was paid 0 units", func(f *record) {
+			editLedgerOperations(func(operation *ledger.Operation) {
+				if operation.Transfer != nil && operation.Transfer.To == f.Genesis.Operators[0].Owner {
+					operation.Transfer = nil
+				}
+			})(f)
+		}},
+		{"closing", "that its weight gives", editResponses(signersPath, func(_ *response, signers *api.Signers) {
+			signers.Operators[0].EarnedFees, signers.Operators[0].MissedFees = nil, nil
+		})},
+		{"closing", "no node has listed", editResponses(signersPath, func(_ *response, signers *api.Signers) { signers.Height = 0 })},
 		{"P6-paid-once", "was paid 2 times", editPayment(protocol.ClosingPayout, duplicatePayment)},
 	})
 }
