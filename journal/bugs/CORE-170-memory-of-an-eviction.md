@@ -38,3 +38,4 @@ A [review](../review-late-fixes.md) found that a limit of 256 MiB then refused e
 
 **Tests:** `TestOnlyOneBlockAboveTheBoundWaitsWithLightBlocks`, `TestOneLargeUnsavedBlockStaysWithTheSmallOnesAfterIt`, `TestLargeFrameIsAllocatedOnceAndReadAcrossItsChunks`, `TestSnapshotEncodesSmallPartsAfterLaterBlocks`,
 `TestSnapshotTracksEachOrderAndControlRecordOnce`, `TestOwnerIndexSelectsEachRecordOnceAndInOrder`, `TestPackedGenesisStartsTheSameChain`, `TestBackfillLoadsNoStateUntilItFitsInMemory` and `TestSecondStateIsRefusedOnlyAboveTheCapacity`. The script fails above 4 GiB.
+`TestExpectedFailureFullestStateFillsAGapWithinFourGiB` shows that the fullest state keeps its gap within 4 GiB. No test shows the crash or the slowest block, which depend on the machine.

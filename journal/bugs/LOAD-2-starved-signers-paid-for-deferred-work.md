@@ -11,3 +11,6 @@
 **Tests.** `TestStarvedNodeTracksACaptureOnlyThroughLittleWork`, `TestStarvedSignerKeepsFewBlocksInMemory`, `TestRecoveryLastsInProportionToTheStarvedBacklog` and `TestLaterLagsAreShortAlthoughTheLimitActsLate`.
 
 **Wrong guess.** The garbage collector costs little.
+
+**Still open.** The limit acts only after batches are late, and a deposit waits for its trader's credit. `TestExpectedFailureSignersAtHalfSpeedPayWithinTwoBlocks` and
+`TestExpectedFailureDepositPassesOrdersThatWaitForCredit` show those causes. No test shows the cost of new memory.

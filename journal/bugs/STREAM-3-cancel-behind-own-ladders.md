@@ -17,3 +17,4 @@ A cancel that passed them would be undone by them. A larger share for a lane wit
 | The attempt | 348,000; 520,000; 409,000 | 1.6; 1.6; 2.1 |
 
 **Tests:** `TestSmallerShareDelaysACancelOnlyByWhatWasAlreadySent` holds the bound: three blocks of the maker's share, once what it had sent before that share fell has drained.
+`TestExpectedFailureCancelWaitsAtMostThreeBlocksAfterTheMakersShareFalls` shows the wait in the same model.

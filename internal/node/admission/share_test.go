@@ -231,25 +231,42 @@ func TestBlockFillsByItsQuotesOrItsBytes(t *testing.T) {
 	}
 }
 
-// A cancel follows the earlier ladders of its lane, so this is the best bound on its wait (STREAM-3).
-func TestSmallerShareDelaysACancelOnlyByWhatWasAlreadySent(t *testing.T) {
-	const blockBytes, shareDivisor, changeHeight = 300_000, 10, 50
+const (
+	// The maker's share of each block is divided by shareDivisor at shareChangeHeight.
+	shareDivisor, shareChangeHeight = 10, 50
 	// A connection that uses whole blocks has up to three of them pending.
-	const drainBlockCountMax, steadyBlockCountMax = 3 * shareDivisor, 3
+	steadyCancelWaitBlocksMax = 3
+)
+
+// listCancelWaitBlocks returns, for each height, how many of its shares a maker that fills its window has sent ahead of a cancel.
+func listCancelWaitBlocks() (waitBlocks []float64) {
+	const blockBytes = 300_000
 	window, mempoolBytes, inTransit := NewWindow(ledger.ProfileFast), 0, make([]int, 2)
 	window.blockWorkBytes = blockBytes
 	for height := range 200 {
-		shareBytes, waitBlockCountMax := blockBytes, steadyBlockCountMax
-		if height >= changeHeight {
-			shareBytes, waitBlockCountMax = blockBytes/shareDivisor, max(steadyBlockCountMax, changeHeight+drainBlockCountMax-height)
+		shareBytes := blockBytes
+		if height >= shareChangeHeight {
+			shareBytes /= shareDivisor
 		}
 		pendingBytes := mempoolBytes + inTransit[0] + inTransit[1]
 		includedBytes := min(mempoolBytes+inTransit[0], shareBytes)
 		mempoolBytes += inTransit[0] - includedBytes
 		window.RecordBlock(uint64(height), pendingBytes, mempoolBytes, float64(includedBytes)/float64(shareBytes))
 		inTransit = append(inTransit[1:], window.GetRoom(pendingBytes-includedBytes))
-		if waitBytes := mempoolBytes + inTransit[0] + inTransit[1]; waitBytes > waitBlockCountMax*shareBytes {
-			t.Fatalf("after block %d, a cancel follows %d bytes, expected at most %d shares of %d", height, waitBytes, waitBlockCountMax, shareBytes)
+		waitBlocks = append(waitBlocks, float64(mempoolBytes+inTransit[0]+inTransit[1])/float64(shareBytes))
+	}
+	return waitBlocks
+}
+
+// A cancel follows the earlier ladders of its lane, so this is the best bound on its wait (STREAM-3).
+func TestSmallerShareDelaysACancelOnlyByWhatWasAlreadySent(t *testing.T) {
+	for height, waitBlocks := range listCancelWaitBlocks() {
+		waitBlocksMax := steadyCancelWaitBlocksMax
+		if height >= shareChangeHeight {
+			waitBlocksMax = max(waitBlocksMax, shareChangeHeight+steadyCancelWaitBlocksMax*shareDivisor-height)
+		}
+		if waitBlocks > float64(waitBlocksMax) {
+			t.Fatalf("after block %d, a cancel follows %.2f shares, expected at most %d", height, waitBlocks, waitBlocksMax)
 		}
 	}
 }

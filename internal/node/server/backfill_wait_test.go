@@ -103,6 +103,7 @@ func TestWaitForAPrunedOutcomeIsNotUnknownWithoutTheLedger(t *testing.T) {
 	require.Equal(t, true, hasCode(err, api.CodeHistoryUnavailable))
 }
 
+// The gap that stays meanwhile is an expected failure of CORE-170.
 func TestBackfillLoadsNoStateUntilItFitsInMemory(t *testing.T) {
 	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
 		var hasMemory atomic.Bool
