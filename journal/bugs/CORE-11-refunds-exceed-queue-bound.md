@@ -15,5 +15,7 @@
 than any other set. A node that loads a snapshot derives those from the state alone, so each set needs its own state, and the state grows with n.
 Only a ledger that lets custody refuse a transfer, or a state machine that reads old blocks, avoids that.
 
+**Late refunds make the other choice.** From a closing's `paying` stage on, the queue is [bounded and loses dust](LAST-721-late-dust-on-an-evm-chain.md). An open exchange cannot do that, because P3 has no such condition before then.
+
 **A closed account does not help.** The ledger can now refuse transfers to an account, but that takes a custody transaction. While a threshold signs one, a full queue pays at least 400 in a block and gains at most 100, so it shrinks anyway.
 Merging each sender's refunds would now be bounded by the ledger's `--accounts-max`. That is millions of records, no bound on an EVM chain, and each deposit would lose the payout id that its receipt proves.

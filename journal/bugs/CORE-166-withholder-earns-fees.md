@@ -13,6 +13,9 @@
 | Have every signer post for a sample of the batches | A withholder posts for those alone. |
 | Have every signer post for every batch | 100 more operations for each batch, each with gas on an EVM chain. A withholder's post still arrives a block after the collector needed it. |
 
+**Attempt.** The first option's evidence was measured: a patched simulation counted each signer in the executed batches of the healthy phase (`kaldera simulate --profile fast --seeds 10`, 24 honest signers in four regions).
+Of 280 batches, twelve signers were in all, six in 215 to 243, and the six of one region in none. So any rule that pays by executed signatures, even one that asks for a single one, leaves a quarter of the honest signers unpaid. No rule was changed.
+
 Once its absence delays a batch, the posts show it, and its suspension ends its fees.
 
 **Test:** `TestExpectedFailureSignerThatSignsNoBatchEarnsNoFees`.

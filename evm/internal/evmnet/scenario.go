@@ -48,7 +48,7 @@ func (n *Network) startScenarioLedger(ctx context.Context, trace workload.Genesi
 		return err
 	}
 	// A scenario's traffic raises the base fee to 225 gwei, at which a batch's gas limit costs 3.8 ether. A relay offers twice the base
-	// fee, so geth refuses that offer, and the relay must adapt.
+	// fee, so geth refuses that offer, and the relay must adapt. geth's default of 1 ether is below the cost of 500 refunds at that price.
 	if err := n.startGeth(ctx, chainGenesis, "--rpc.txfeecap", "5"); err != nil {
 		return err
 	}
