@@ -75,9 +75,10 @@ func TestExpectedFailureReadSurvivesASlightlyFalseHeightOnAnEVMChain(t *testing.
 	})
 }
 
-func TestExpectedFailureCancelSurvivesALongFalseGap(t *testing.T) {
+func TestExpectedFailureCancelSurvivesALongFalseGapWithOneHonestNode(t *testing.T) {
 	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
-		f.overstateSequence(5000)
+		f.setBehaviors(honest, honest, refusesConnections)
+		f.overstateSequencesAtFirstNode(5000)
 		getCancelError := f.startOperation(protocol.CancelOrder{ID: 1})
 		f.base.produceBlocks(inclusionStallBlocks + 1)
 		require.ExpectedFailure(t, "LAST-722", getCancelError() != nil)

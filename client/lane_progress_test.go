@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -49,6 +50,50 @@ func (f *traderFixture) overstateSequence(sequence uint64) {
 	account := ledger.Account{Address: f.keyAddress}
 	account.PendingSequences[protocol.LaneData] = sequence
 	f.sender.SetAccount(account)
+}
+
+func (f *traderFixture) overstateSequencesAtFirstNode(excess uint64) {
+	f.alterResource = func(request *http.Request, resource any) any {
+		account, _ := resource.(*api.LedgerAccount)
+		if preflight, isPreflight := resource.(api.Preflight); isPreflight {
+			account = preflight.LedgerAccount
+		}
+		if account != nil && request.URL.Host == "0" {
+			account.Sequences[protocol.LaneData] += excess
+			account.PendingSequences[protocol.LaneData] += excess
+		}
+		return resource
+	}
+}
+
+// LAST-722. With IsKeyShared, the number comes from a read of the account instead of the preflight.
+func TestCancelIsSignedWithTheNumberOfTwoNodesThatContradictALongGap(t *testing.T) {
+	for _, isKeyShared := range []bool{false, true} {
+		options := TraderOptions{Confirmation: ConfirmIncluded}
+		options.IsKeyShared = isKeyShared
+		runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
+			f.overstateSequencesAtFirstNode(5000)
+			getError := f.startOperation(protocol.CancelOrder{ID: 1})
+			f.base.produceBlocks(1)
+			require.NoError(t, getError())
+			f.requireExecuted("CancelOrder")
+		})
+	}
+}
+
+func TestOneNodeCannotLowerAHighSequenceNumber(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest, honest, refusesConnections)
+		f.overstateSequencesAtFirstNode(5000)
+		claimed := laneSequences{protocol.LaneData: 5000}
+		require.Equal(t, claimed, f.sender.confirmSequences(t.Context(), f.keyAddress, claimed))
+
+		f.overstateSequence(5000)
+		f.countRequests()
+		claimed[protocol.LaneData] += reportedGapLengthMax
+		require.Equal(t, claimed, f.sender.confirmSequences(t.Context(), f.keyAddress, claimed))
+		require.Equal(t, 0, f.countRequests())
+	})
 }
 
 func TestLongGapIsFilledAtTheFirstStall(t *testing.T) {

@@ -80,7 +80,8 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 	case needsSequences && !result.Stale && result.LedgerAccount.Exists:
 		account := result.LedgerAccount
 		t.sender.SetAccount(ledger.Account{
-			Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: account.PendingSequences,
+			Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion,
+			PendingSequences: t.sender.confirmSequences(ctx, t.keyAddress, account.PendingSequences),
 		})
 	}
 	t.sender.rulesVersion.Observe(result.RulesVersion, result.Stale)

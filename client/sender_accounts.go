@@ -93,7 +93,10 @@ func (s *Sender) loadAccount(ctx context.Context, base Ledger, address ledger.Ad
 	if err != nil {
 		return fmt.Errorf("read ledger account %s: %w", address, err)
 	}
-	account.Address = address
+	for lane, sequence := range account.Sequences {
+		account.PendingSequences[lane] = max(account.PendingSequences[lane], sequence)
+	}
+	account.Address, account.Sequences, account.PendingSequences = address, laneSequences{}, s.confirmSequences(ctx, address, account.PendingSequences)
 	s.storeAccount(account)
 	return nil
 }
@@ -152,6 +155,7 @@ func (s *Sender) startGapChecks(lanes []submit.Lane) {
 		_ = transport.RequestEach(s.lifetime, lanes, func(ctx context.Context, lane submit.Lane) error {
 			state, err := s.ledger.GetAccount(ctx, lane.Account)
 			if err == nil {
+				state.PendingSequences = s.confirmSequences(ctx, lane.Account, state.PendingSequences)
 				s.update(func() {
 					s.accounts[lane.Account].sequences[lane.Index] = state.PendingSequences[lane.Index] // A node may have overstated it.
 					s.accounts[lane.Account].authorityVersion = state.AuthorityVersion

@@ -20,7 +20,7 @@ const BLOCK_TIMEOUT_MS = 10_000;
 const STALL_FACTOR_MAX = 32;
 const UNCONFIRMED_TIMEOUT_MS = 30_000;
 /** A longer run of unused sequence numbers comes from a node's false answer. */
-const GAP_LENGTH_MAX = 1000;
+export const GAP_LENGTH_MAX = 1000;
 /** An unpaid gap is retried after this time for each one that there is, so that hundreds do not block the event loop. */
 const GAP_RETRY_DELAY_MS = 10;
 const GAP_RETRY_DELAY_MS_MAX = 10_000;

@@ -4,13 +4,14 @@ import { AuthenticationError, BadRequest, TransactionFailed } from "../errors.js
 import { isEvmChainId } from "../ledger/address.js";
 import type { Signer } from "../ledger/key.js";
 import { type LedgerOperation, type LedgerTransaction, signTransaction } from "../ledger/transaction.js";
-import type { NodeApi } from "../node/api.js";
+import type { GapCheck, NodeApi } from "../node/api.js";
 import { retryDeclinedRead, type RetryPolicy, waitWithTimeout } from "../node/retry.js";
 import type { Trust } from "../node/trust.js";
 import { countBlocks } from "../proof/genesis.js";
 import { LANE_DATA, LANE_KEY_ROTATION, LANE_TRANSFER, wrapOperation } from "../protocol/operation.js";
 import type * as wire from "../wire/index.js";
 import type { ConditionPolicy } from "./condition-policy.js";
+import { GAP_LENGTH_MAX } from "./machine.js";
 import { classifyOperations, type Content, createRecord, createSupersededError, supersedesCall } from "./record.js";
 import { isSent, type Submission, type SubmissionRecord } from "./submission.js";
 import {
@@ -211,9 +212,12 @@ export class TransactionSender implements LaneFiller {
   async #fetchAccount(): Promise<wire.LedgerAccount> {
     const isFresh = this.tracker.needsFreshAccount;
     this.tracker.needsFreshAccount = false;
+    const previous = this.#account;
+    const getKnownSequence = (lane: number): number =>
+      this.tracker.machine.getNextSequence(lane, previous?.pending_sequences[lane] ?? 0);
     if (isFresh) this.#account = undefined;
     this.#account = await retryDeclinedRead(this.options, () =>
-      fetchSenderAccount(this.api, this.signer.address, isFresh),
+      fetchSenderAccount(this.api, this.signer.address, isFresh, { getKnownSequence, lengthMax: GAP_LENGTH_MAX }),
     );
     return this.#account;
   }
@@ -281,10 +285,11 @@ export async function fetchSenderAccount(
   api: AccountReader,
   sender: string,
   isFresh: boolean,
+  gapCheck?: GapCheck,
 ): Promise<wire.LedgerAccount> {
-  const account = await api.getLedgerAccount(sender, { fresh: isFresh });
+  const account = await api.getLedgerAccount(sender, { fresh: isFresh, gapCheck });
   if (account.exists) return account;
-  if (!isFresh) return fetchSenderAccount(api, sender, true);
+  if (!isFresh) return fetchSenderAccount(api, sender, true, gapCheck);
   const message =
     `${sender} has no ledger account, which it needs to send any operation; its exchange balances are ` +
     "unaffected. Have anyone transfer or withdraw any amount of a coin to it once";

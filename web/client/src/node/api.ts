@@ -33,6 +33,20 @@ export interface AccountQuery extends PageQuery {
   role?: "recipient";
 }
 
+interface LedgerAccountQuery {
+  fresh?: boolean;
+  /**
+   * A sequence number that is over lengthMax above getKnownSequence yields to that of two nodes which show such a gap.
+   * A transaction behind the gap could not be signed again, because it stays valid.
+   */
+  gapCheck?: GapCheck;
+}
+
+export interface GapCheck {
+  getKnownSequence: (lane: number) => number;
+  lengthMax: number;
+}
+
 /** The item type of each list of an account. */
 export interface AccountLists {
   orders: wire.Order;
@@ -196,8 +210,24 @@ export class NodeApi {
   }
 
   /** With fresh, the node asks the ledger, which also knows the transactions that other nodes have forwarded. */
-  getLedgerAccount(address: string, { fresh = false } = {}): Promise<wire.LedgerAccount> {
-    return this.#pool.get(formatPath("ledger", "accounts", address) + (fresh ? "?fresh=true" : ""));
+  async getLedgerAccount(address: string, { fresh, gapCheck }: LedgerAccountQuery = {}): Promise<wire.LedgerAccount> {
+    const path = formatPath("ledger", "accounts", address);
+    const account = await this.#pool.get<wire.LedgerAccount>(path + (fresh ? "?fresh=true" : ""));
+    if (!gapCheck || !account.exists || this.#pool.nodeCount === 1) return account;
+    const leavesLongGap = (actual: number[]): boolean =>
+      account.pending_sequences.some((sequence, lane) => sequence - (actual[lane] ?? 0) > gapCheck.lengthMax);
+    if (!leavesLongGap(account.pending_sequences.map((_, lane) => gapCheck.getKnownSequence(lane)))) return account;
+    const denials: number[][] = [];
+    let acceptingCount = 0;
+    // A node's own view can lack what another node has forwarded.
+    await this.#pool.pollNodes<wire.LedgerAccount>(`${path}?fresh=true`, ({ exists, pending_sequences }) => {
+      if (!leavesLongGap(pending_sequences)) acceptingCount++;
+      else if (exists) denials.push(pending_sequences);
+      return Math.max(acceptingCount, denials.length) >= AGREEING_NODE_COUNT;
+    });
+    if (denials.length < AGREEING_NODE_COUNT) return account;
+    const lower = account.pending_sequences.map((_, lane) => Math.max(...denials.map((denial) => denial[lane] ?? 0)));
+    return { ...account, pending_sequences: lower as typeof account.pending_sequences };
   }
 
   getLedgerTransaction(id: string): Promise<wire.LedgerTransaction> {

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
+	"github.com/kaldera-market/kaldera/client/internal/submit"
+	"github.com/kaldera-market/kaldera/ledger"
+)
+
+// laneSequences has the next sequence number of each lane of an account.
+type laneSequences = [ledger.LaneCount]uint64
+
+// leavesLongGap reports whether a Sender could not fill the gap that claimed leaves in some lane, if actual is true.
+func leavesLongGap(claimed, actual laneSequences) bool {
+	for lane, sequence := range claimed {
+		if sequence-min(sequence, actual[lane]) > reportedGapLengthMax {
+			return true
+		}
+	}
+	return false
+}
+
+// getKnownSequences returns the highest numbers that s has read or seen become final.
+func (s *Sender) getKnownSequences(address ledger.Address) (sequences laneSequences) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if known := s.accounts[address]; known != nil {
+		for lane := range sequences {
+			sequences[lane] = max(known.sequences[lane], s.machine.GetFinalSequence(submit.Lane{Account: address, Index: uint8(lane)}))
+		}
+	}
+	return sequences
+}
+
+// confirmSequences returns claimed, which one node has reported, or else the numbers of two nodes that show a long gap below it.
+// A transaction behind that gap could not be signed again, because it stays valid. Only a claim that could leave such a gap costs reads.
+func (s *Sender) confirmSequences(ctx context.Context, address ledger.Address, claimed laneSequences) laneSequences {
+	if s.client == nil || s.client.caller.Len() == 1 || !leavesLongGap(claimed, s.getKnownSequences(address)) {
+		return claimed
+	}
+	var lower laneSequences
+	var acceptingCount, denyingCount int
+	// A node's own view can lack what another node has forwarded.
+	nodepool.PollNodes(ctx, s.client.caller, formatLedgerAccountPath(address)+"?fresh=true", func(account *api.LedgerAccount) bool {
+		if !leavesLongGap(claimed, account.PendingSequences) {
+			acceptingCount++
+		} else if account.Exists {
+			denyingCount++
+			for lane, sequence := range account.PendingSequences {
+				lower[lane] = max(lower[lane], sequence)
+			}
+		}
+		return max(acceptingCount, denyingCount) >= agreeingNodeCount
+	})
+	if denyingCount < agreeingNodeCount {
+		return claimed
+	}
+	return lower
+}
