@@ -11,7 +11,7 @@ With half of the processor time that they needed, the replicas spent 55% of it o
 
 | Part | Rule |
 |---|---|
-| Signal | The median round trip of a gateway's batches in each interval, less the least of the last 5 to 10 s, less three times its own input delay. It needs nothing from the ledger, so it works with 699c950e's. |
+| Signal | The median round trip of a gateway's batches in each interval, less the least of the last 5 to 10 s, less three times its own input delay. It works with the ledger of 699c950e. A newer one's reports also remove the [route's jitter](bugs/NODE-603-jitter-mistaken-for-a-queue.md). |
 | Rate | `pacer` holds that delay at a quarter of an interval. Urgent lanes pass. Its steps shrink with the age of the congestion, so a limit that one pause has caused ends at once. |
 | Credit | That rate, corrected by the gateway's queue, caps the orders directly. The controller of gateway-overload.md sees no delay meanwhile. |
 | Batches | Every 80 ms instead of 10 while limited. |

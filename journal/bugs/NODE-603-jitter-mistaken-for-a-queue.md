@@ -1,27 +1,36 @@
-# NODE-603: A gateway takes jitter for a queue at the ledger (open)
+# NODE-603: A gateway took jitter for a queue at the ledger
 
-**Found by:** The model that fixed [NODE-602](NODE-602-queue-mistaken-for-a-route.md), while it compared designs. The [pacing](../ledger-pacing.md) causes it, so no release has it.
+**Found by:** The model that fixed [NODE-602](NODE-602-queue-mistaken-for-a-route.md), while it compared designs. The [pacing](../ledger-pacing.md) caused it, so no release has it.
 
-**How it showed:** In `fast`, at 1,000 calls a second, a proxy delayed each request to the ledger by a random 0 to 200 ms more. The gateway fell to half of the load, and 5,857 of 31,821 calls failed as overloaded. No cancel did.
-After the fix of NODE-602, three runs of 30 s had 0, 0 and 345 failed calls; the limit starts at a random time.
-On a simulated clock, the limit reaches its minimum within a minute, before and after the fix of NODE-602.
+**How it showed:** In `fast`, at 1,000 calls a second, a proxy delayed each request to an idle ledger by a random 0 to 200 ms more. The gateway fell to half of the load, and 5,857 of 31,821 calls failed as overloaded. No cancel did.
 
-**Cause:** The signal is a period's median round trip less the least of the last seconds. Jitter keeps that above its target at any rate, and is too uneven to count as a longer route.
+**Cause:** The signal was a period's median round trip less the least of the last seconds. Jitter keeps that above its target at any rate, and is too uneven to count as a longer route.
 
-**Failed attempt:** Each period's least round trip as the signal, as in CoDel, let a slow ledger's queue grow to 5 s in `TestSlowLedgerStaysBusyAndDelaysNoCancel`.
+**Fix:** A replica reports in a header how long it held a submission. The gateway measures the jitter of the rest of each round trip, and subtracts up to 400 ms of it from the signal.
 
-**Not tried:** A limit that has halved without shortening the delay could raise the target. A ledger that reports its own queue would need no baseline at all.
+| Rule | Reason |
+|---|---|
+| Only a batch without a delay that overtakes an earlier one shows jitter. | A queue on the link delays all batches, and keeps their order. |
+| A reported queue suspends the estimate for eight periods, and a ledger that reports nothing gives none. | A starved replica reads its requests late, which looks like jitter. It so gets the earlier signal. |
+| Jitter delays a limit only after three periods have shown it, and a new limit clears the estimate. | The start of a queue can reorder batches. |
+| Under a limit with jitter, the rate rises by at most a tenth in a period, and the limit ends only at twice the load. | The estimate may hide a short queue. |
 
-**Proposed fix,** from a second model, which has not run it. Round trips alone cannot tell the two apart: both raise the median above the least. Only a queue depends on the rate, and only the ledger sees it directly.
+Old and new ran that load at the same time, once each. With 200 ms of jitter, 6,711 calls failed before and none after. With 300 ms, 13,408 and none.
 
-1. Let the replica that verifies a batch report how long it held it, from the request's arrival to the answer, in an optional field that a forwarding replica or mirror passes on. Use that time in place of the round trip. It has no route in it, so `followLongerRoute` and the correction for the input delay would go.
-2. That misses a queue in front of the handler, such as a full link or a paused process. So keep the round trip for the window, which bounds the bytes in flight, and let only the reported time lower the rate and the credit. The window must then use the recent median and not the least, or it becomes the limit under jitter.
-3. A ledger of 0.5.0 reports nothing, and keeps today's signal. If that matters, test the limit: once the answered rate has halved and the median delay over eight periods has not fallen by a quarter, add that delay to the target until the baseline is reset.
-   A ledger that is slower than the minimum window looks the same, so cap the addition at one interval.
+**Failed attempts,** on a simulated clock. The queue there is one that the ledger does not report, and cancels took under 1 s behind it before.
 
-A false report can only make a gateway send more or less to the ledger that gave it. The fix must pass this bug's test, `TestSlowLedgerStaysBusyAndDelaysNoCancel`, `TestOwnQueueAtTheLedgerStaysShortBelowTheMinimumRate` and a new case with both jitter and a slow ledger.
-Then compare it under `--fault starve-replicas`, where a replica is stopped for parts of each period, and so cannot time all of a request's wait.
+| Attempt | Slowest cancel, s |
+|---|---|
+| Each period's least round trip as the signal, as in CoDel | 5 |
+| The largest decrease between two answers as the jitter, for 5 to 10 s, also in the window | 7.5: the baseline adopted the hidden queue |
+| Only decreases to the baseline, for 2 s | 2.4 |
+| Only overtaking, with the usual end of a limit | 6.8 |
+| Also slow probing, but with jitter from one period | 3.2 at the onset, against 1.5 |
 
-**The best bound** is the minimum rate of about 200 orders a second. Urgent lanes are not limited.
+The reported time alone as the signal was not built: it misses a full link and a stopped process.
 
-**Test:** `TestExpectedFailureJitterOfTheRouteLimitsNoOrders`.
+**Cost:** Jitter that starts suddenly still limits orders for a few seconds. While the ledger has a queue, jitter still counts as delay, so with 200 ms of it a slow simulated ledger was used to a third.
+After that ledger's recovery, the limit took about 15 s to end. On a route with jitter, a queue on the link is longer by up to that jitter.
+Jitter between replicas, or on the route to a deriver or a ledger of 0.5.0, is taken for a queue as before. So is jitter on one HTTP/2 connection, which reorders nothing.
+
+**Tests:** `TestJitterOfTheRouteLimitsNoOrders` and `TestJitterHidesNoSlowLedger` fail without the fix. Also `TestUnreportedQueueStartsTheLimitInTime` and `TestEveryReplicaReportsTheServiceTimeOfASubmission`.

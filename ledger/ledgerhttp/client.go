@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -120,6 +121,9 @@ func (c *Client) fetchBytes(ctx context.Context, method, path string, body []byt
 		return nil, err
 	}
 	defer response.Close()
+	if microseconds, err := strconv.ParseUint(response.Header.Get(ledgerapi.ServiceTimeHeader), 10, 32); err == nil {
+		ledgerapi.ReportServiceTime(ctx, time.Duration(microseconds)*time.Microsecond)
+	}
 	content, err := io.ReadAll(http.MaxBytesReader(nil, response, contentBytesMax))
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger's response to %s (at most %d bytes): %w", path, contentBytesMax, err)

@@ -120,6 +120,7 @@ func (f *forwarder) serveAtLeader(writer http.ResponseWriter, request *http.Requ
 		if isSent {
 			call := func() (*httpapi.BufferedResponse, error) { return f.callLeader(leadership, request, body) }
 			if response, err := f.slots.CallWithSlot(request, httpapi.GetClient(request).Class == egress.ClassSigner, call); err == nil {
+				setServiceTimeHeader(response.Header(), request)
 				response.CopyTo(writer)
 				return
 			}

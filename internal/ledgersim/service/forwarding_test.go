@@ -4,12 +4,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/httpapi"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestFollowerForwardsABurstOfQueriesOnABoundedNumberOfConnections(t *testing.T) {
@@ -46,5 +48,19 @@ func TestEveryReplicaServesTheCommittedAccountWithoutTheMempool(t *testing.T) {
 		require.Equal(t, []uint64{head.Height, 1, 2}, []uint64{expected.Height, expected.Sequences[0], expected.PendingSequences[0]})
 		expected.PendingSequences = expected.Sequences
 		require.Equal(t, expected, require.Value(server.Client.GetCommittedAccount(t.Context(), expected.Address)))
+	}
+}
+
+func TestEveryReplicaReportsTheServiceTimeOfASubmission(t *testing.T) {
+	f := startReplicas(t, 3, service.Config{})
+	f.waitForRoles()
+	for index, payment := range f.SignPayments(3) {
+		var reported []time.Duration
+		ctx := ledgerapi.WithServiceTimeHandler(t.Context(), func(serviceTime time.Duration) { reported = append(reported, serviceTime) })
+		startTime := time.Now()
+		require.Value(f.Servers[index].Client.SubmitTransactions(ctx, payment))
+		if roundTrip := time.Since(startTime); len(reported) != 1 || reported[0] <= 0 || reported[0] > roundTrip {
+			t.Errorf("replica %d reported %v, expected one service time within the round trip of %s", index, reported, roundTrip)
+		}
 	}
 }

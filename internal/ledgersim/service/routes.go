@@ -63,7 +63,7 @@ func (p *Producer) newHandlers() (forClients, forReplicas http.Handler) {
 		Limits: p.replica.config.Limits, Requests: p.requests, Egress: p.replica.egress, Ingress: leader.uploads,
 		Credentials: p.replica.credentials,
 	}
-	return clientGuard.WrapRoutes(clientRoutes), p.requests.TrackRequests(replicaRoutes)
+	return withArrivalTime(clientGuard.WrapRoutes(clientRoutes)), p.requests.TrackRequests(replicaRoutes)
 }
 
 // newChainRoutes returns the routes that every replica answers from its own chain.

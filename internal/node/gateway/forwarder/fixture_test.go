@@ -60,6 +60,8 @@ type fixture struct {
 	// serviceTime is what each transaction takes of the ledger's processor, which is busy until idleTime.
 	serviceTime time.Duration
 	idleTime    time.Time
+	// reportedServiceTimeMax is the most that the ledger reports of a batch's wait. With 0 it reports nothing, like that of release 0.5.0.
+	reportedServiceTimeMax time.Duration
 	// searchedFrom is the height below which the ledger's index has expired.
 	searchedFrom uint64
 	// arrivals holds the transactions in the order in which they reached the ledger, in batchCount calls.
@@ -76,7 +78,7 @@ func runWithFixture(t *testing.T, accountCount int, run func(*fixture)) {
 func runWithLedgerOptions(t *testing.T, accountCount int, options ledgersim.Options, run func(*fixture)) {
 	genesis, keys := ledgertest.NewGenesis(accountCount + 1)
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, keys: keys[1:], random: rand.New(rand.NewPCG(1, 0)), heights: map[ledger.Hash]uint64{}}
+		f := &fixture{t: t, keys: keys[1:], random: rand.New(rand.NewPCG(1, 0)), heights: map[ledger.Hash]uint64{}, reportedServiceTimeMax: time.Hour}
 		f.ledger = require.Value(ledgersim.New(genesis, ledgertest.NewProducerKey(), options))
 		f.Forwarder = New(Options{
 			ChainID: ledgertest.ChainID, Profile: options.Profile, Ledger: f, FindHeight: f.findHeight, HandleChange: func(ledger.Hash, api.Stage) {},
@@ -116,6 +118,9 @@ func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledge
 	f.useLedger(func() {
 		serviceDelay = max(0, time.Until(f.idleTime)) + f.serviceTime*time.Duration(len(transactions))
 		f.idleTime = time.Now().Add(serviceDelay)
+		if f.reportedServiceTimeMax > 0 {
+			ledgerapi.ReportServiceTime(ctx, min(time.Microsecond+serviceDelay, f.reportedServiceTimeMax))
+		}
 	})
 	wait.Sleep(ctx, serviceDelay)
 	f.useLedger(func() {

@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -36,20 +35,4 @@ func TestExpectedFailureEvictedTransactionLeavesStageMempool(t *testing.T) {
 		stage = receipt.GetState().Stage
 	})
 	require.ExpectedFailure(t, "CALL-35", stage == api.StageMempool)
-}
-
-// The ledger has capacity to spare, while each round trip is up to 200 ms longer than the least. The clock is simulated.
-func TestExpectedFailureJitterOfTheRouteLimitsNoOrders(t *testing.T) {
-	const step, stepsPerPeriod = 50 * time.Millisecond, 200
-	admittedCount := 0
-	runWithPacedLoad(t, func(l *pacedLoad) {
-		random := rand.New(rand.NewPCG(1, 1))
-		for index := range 2 * stepsPerPeriod {
-			l.useLedger(func() { l.extraDelay = time.Duration(random.IntN(200)) * time.Millisecond })
-			if l.offerOrders(step); index >= stepsPerPeriod {
-				admittedCount += l.admittedCount
-			}
-		}
-	})
-	require.ExpectedFailure(t, "NODE-603", admittedCount < int(stepsPerPeriod*step/offerInterval)/2)
 }

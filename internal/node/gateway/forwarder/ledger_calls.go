@@ -92,6 +92,7 @@ func (f *Forwarder) submitBatch(ctx context.Context, taken *batch) ([]ledger.Sub
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	ctx = ledgerapi.WithServiceTimeHandler(ctx, func(serviceTime time.Duration) { taken.serviceTime.Store(int64(serviceTime)) })
 	answers, err := f.options.Ledger.SubmitTransactions(ctx, transactions...)
 	if err != nil {
 		return nil, err

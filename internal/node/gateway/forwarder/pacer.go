@@ -62,6 +62,8 @@ type pacer struct {
 	baselines   [2]time.Duration
 	resetTime   time.Time
 	periodCount int
+	// jitter estimates by how much a round trip may exceed the baseline without a queue.
+	jitter jitterEstimator
 	// delayedPeriods holds the latest periods in a row whose delay would start or lower a limit, up to steadyPeriodCount.
 	delayedPeriods []periodRoundTrips
 	// sendTimes lists the batches after the newest one that has had an answer, which took lastRoundTrip.
@@ -99,12 +101,22 @@ type pacer struct {
 type periodRoundTrips struct{ least, median time.Duration }
 
 func newPacer(limits limits) pacer {
-	return pacer{period: limits.pacingPeriod, delayTarget: limits.ledgerDelayTarget, baselines: [2]time.Duration{noBaseline, noBaseline}}
+	return pacer{
+		period: limits.pacingPeriod, delayTarget: limits.ledgerDelayTarget, baselines: [2]time.Duration{noBaseline, noBaseline}, jitter: newJitterEstimator(),
+	}
 }
 
 func (p *pacer) getBaseline() time.Duration { return min(p.baselines[0], p.baselines[1]) }
 
 func (p *pacer) isLimiting() bool { return p.congestionScore > 0 }
+
+// getJitter needs fewer periods under a limit, because few batches overtake others at pacedBatchInterval.
+func (p *pacer) getJitter() time.Duration {
+	if p.isLimiting() {
+		return p.jitter.computeJitter(1)
+	}
+	return p.jitter.computeJitter(jitterPeriodCountMin)
+}
 
 // getSendRateMax is bytesPerSecond with its minimum. The window uses bytesPerSecond itself, so that it follows a slower ledger.
 func (p *pacer) getSendRateMax() float64 {
@@ -156,7 +168,7 @@ func (p *pacer) isLedgerOverdue(now time.Time) bool {
 
 // computeDelay returns the part of roundTrip that was spent waiting at the ledger.
 func (p *pacer) computeDelay(roundTrip time.Duration) time.Duration {
-	return max(0, max(0, roundTrip-p.getBaseline())-localWaitCount*p.inputDelaySum/time.Duration(max(1, p.inputDelayCount)))
+	return max(0, max(0, roundTrip-p.getBaseline())-p.getJitter()-localWaitCount*p.inputDelaySum/time.Duration(max(1, p.inputDelayCount)))
 }
 
 func (p *pacer) recordBatch(sent *batch) {
@@ -174,7 +186,7 @@ func (p *pacer) recordInputDelay(delay time.Duration) {
 // resetBaseline must follow each change of the path to the ledger's leader.
 func (p *pacer) resetBaseline(now time.Time) {
 	p.baselines, p.resetTime, p.roundTrips = [2]time.Duration{noBaseline, noBaseline}, now, p.roundTrips[:0]
-	p.busyPeriodCount, p.delayedPeriods = 0, nil
+	p.busyPeriodCount, p.delayedPeriods, p.jitter = 0, nil, newJitterEstimator()
 }
 
 // recordAnswer also ends the period if that is due, so a silent ledger changes nothing.
@@ -189,10 +201,12 @@ func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) 
 		return
 	}
 	p.roundTrips, p.baselines[0] = append(p.roundTrips, roundTrip), min(p.baselines[0], roundTrip)
+	p.jitter.recordAnswer(answered, roundTrip, roundTrip-p.getBaseline() <= p.delayTarget)
 	elapsed := now.Sub(p.periodStartTime)
 	if elapsed < p.period {
 		return
 	}
+	p.jitter.checkServiceTimes(p.delayTarget / 2)
 	slices.Sort(p.roundTrips)
 	median := p.roundTrips[(len(p.roundTrips)-1)/2]
 	p.followLongerRoute(periodRoundTrips{p.roundTrips[0], median})
@@ -202,7 +216,9 @@ func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) 
 	p.updateLimit(float64(delay)/float64(p.delayTarget), float64(p.sentBytes)/elapsed.Seconds(), int(elapsed/p.period), isCatchingUp)
 	if p.periodCount++; p.periodCount%baselinePeriodCount == 0 {
 		p.baselines = [2]time.Duration{noBaseline, p.baselines[0]}
+		p.jitter.serviceBaselines = [2]time.Duration{noBaseline, p.jitter.serviceBaselines[0]}
 	}
+	p.jitter.startPeriod()
 	p.inputDelaySum, p.inputDelayCount = 0, 0
 	p.periodStartTime, p.roundTrips, p.answeredBytes, p.urgentBytes, p.sentBytes = now, p.roundTrips[:0], 0, 0, 0
 }
@@ -250,10 +266,15 @@ func (p *pacer) updateLimit(delayRatio, sendRate float64, elapsedPeriodCount int
 		}
 		if p.congestedPeriodCount >= periodCountMin {
 			p.bytesPerSecond, p.congestionScore = decreaseFactorMin*p.answerRate, 1
+			p.jitter.clearEstimate() // The start of the queue may have caused it.
 		}
 	case delayRatio > 1:
 		p.bytesPerSecond = min(p.bytesPerSecond, answerRateMargin*p.answerRate) * (1 - decreaseGain*(delayRatio-1))
 		p.congestionScore = min(p.congestionScore+congestionScoreStep, congestionScoreMax)
+	case p.getJitter() > p.delayTarget && p.bytesPerSecond < 2*sendRate:
+		// The jitter may hide a queue, so the limit rises in small steps, and ends only once it is far above the load.
+		p.probeRatio = (1 - delayRatio) * jitterProbeRatio
+		p.bytesPerSecond *= 1 + p.probeRatio
 	default:
 		p.probeRatio = (1 - delayRatio) / float64(p.congestionScore)
 		p.bytesPerSecond = max(p.bytesPerSecond, min(p.bytesPerSecond*(1+p.probeRatio), 2*sendRate))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/ledger"
@@ -34,6 +35,8 @@ type batch struct {
 	// workBytes sums Transaction.WorkBytes, and urgentBytes that of the urgent entries.
 	workBytes, urgentBytes int
 	sendTime               time.Time
+	// serviceTime is the time.Duration that the ledger reports with its answer, or 0.
+	serviceTime atomic.Int64
 	// firstOverdueIndex is the index of entries from which they came from pool.overdueQueue.
 	firstOverdueIndex int
 }
