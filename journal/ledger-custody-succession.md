@@ -31,7 +31,7 @@ Only the two that say so were built. [The last section](#sharing-while-the-role-
 | **A successor waits until its predecessor is closed and empty, or has been silent for the day after the handover; otherwise `--witness`** | Chosen. |
 
 The first choice trusted the spare key, because the ledger's operator chose it. But that key is exposed for the exchange's whole life, and strikes without notice.
-Thieves keep the role only at a relaunch, which is planned, and whose export prints the remedy. So the ledger's operator now decides the one case that the chain cannot.
+Thieves keep the role only at a relaunch, which is planned, and whose export [requires the remedy](bugs/OPS-300-former-custody-keeps-its-role.md#the-export-requires-the-witness). So the ledger's operator now decides the one case that the chain cannot.
 
 The day counts from the handover. Silence before it would let the spare key wait for an outage and act at its end, and would let a waiting account overtake a later successor.
 Each spare address therefore has one attempt, in public.

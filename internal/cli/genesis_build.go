@@ -181,7 +181,8 @@ operators of the entries. Tokens carry over, and each new bond comes from its ow
 
 A closing has paid out every coin. After a theft, coins in the old custody account count as lost. Coins paid into
 the new account beforehand, and then the thieves' bonds, go to the traders who lost coins,
-in proportion to their losses.`,
+in proportion to their losses. First restart every replica of the ledger with --witness and the new
+custody address; after a theft, a spare priority address is refused without it.`,
 		Example: `  kaldera genesis export halted/genesis.json entries/*.json --dry-run
   kaldera genesis export halted/genesis.json entries/*.json --custody-key new-custody.key --funding-key treasury.key`,
 		Args: cobra.MinimumNArgs(2),

@@ -12,7 +12,7 @@ See [the design](../ledger-custody-succession.md).
 **Cost:** A relaunch after a theft needs `--witness`, or a day in which the thieves send nothing. So does a launch that replaces one that never started.
 [ROLE-700](ROLE-700-successor-has-no-share.md) has since given both sides a share. An exchange that is down for the whole day after a handover loses the role, until `--witness` names it.
 
-**Rejected:** Refusing the export without `--witness`. It would break the relaunch that 0.5.0 documents, also where the thieves are gone.
+**Rejected:** Refusing the export without `--witness`. It would break the relaunch that 0.5.0 documents, also where the thieves are gone. It [was built later](OPS-300-former-custody-keeps-its-role.md#the-export-requires-the-witness), because that relaunch had become unsafe.
 
 **Tests:** `TestSpareKeyCannotTakeTheCustodyRoleFromARunningExchange` replaces the expected failure. Also `TestSpareKeyCannotTakeTheCustodyRoleWithAnAuthorityFromBeforeTheLaunch`,
 `TestExchangeThatRefusesTransfersKeepsTheCustodyRoleWhileItPays` and `TestSummaryShowsThatAPredecessorThatHasNotClosedKeepsThePriority`.

@@ -55,13 +55,18 @@ func (f *launchFixture) resetInputs(t *testing.T) *launchFixture {
 	return f
 }
 
-func (f *launchFixture) assemble() (summary *Summary, err error) {
+func (f *launchFixture) assemble() (*Summary, error) {
+	return f.runWithBlocks(func() (*Summary, error) { return Assemble(f.t.Context(), &f.options, f.catalog, f.tokens) })
+}
+
+// runWithBlocks produces blocks until buildGenesis returns.
+func (f *launchFixture) runWithBlocks(buildGenesis func() (*Summary, error)) (summary *Summary, err error) {
 	var isDone atomic.Bool
 	go func() {
 		defer isDone.Store(true)
-		summary, err = Assemble(f.t.Context(), &f.options, f.catalog, f.tokens)
+		summary, err = buildGenesis()
 	}()
-	waittest.WaitUntil(f.t, "Assemble returns", func() bool {
+	waittest.WaitUntil(f.t, "the genesis is built", func() bool {
 		if _, err := f.Step(); err != nil {
 			f.t.Fatal(err)
 		}

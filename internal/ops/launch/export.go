@@ -26,6 +26,10 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 	if err != nil {
 		return nil, err
 	}
+	lacksWitness, err := options.checkWitnessAfterTheft(ctx, frozen)
+	if err != nil {
+		return nil, err
+	}
 	genesis := newSuccessorGenesis(frozen)
 	options.replaceCustodyAsIssuer(&genesis.Catalog)
 	var report *RestitutionReport
@@ -46,7 +50,7 @@ func Export(ctx context.Context, options *Options, halted *protocol.Genesis) (*S
 	if err != nil {
 		return nil, err
 	}
-	summary.Restitution = report
+	summary.Restitution, summary.HasCustodyPriority = report, summary.HasCustodyPriority && !lacksWitness
 	return summary, checkTokensConserved(halted, frozen.chain.State(), genesis)
 }
 

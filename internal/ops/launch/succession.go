@@ -37,6 +37,26 @@ func (o *Options) checkNoOpenPredecessor(ctx context.Context, details *ledgerapi
 		"or restart the ledger with --witness and the new address", address, predecessor.Address)
 }
 
+// checkWitnessAfterTheft refuses the handover of a spare priority address while the robbed account of frozen is the ledger's custody.
+// The ledger cannot tell that handover from one by a leaked key, so the thieves would keep the say in a resume. That includes an
+// account that YieldsCustodyRole, which they can change before the handover. A dry run only reports lacksWitness.
+func (o *Options) checkWitnessAfterTheft(ctx context.Context, frozen *frozenExchange) (lacksWitness bool, _ error) {
+	if frozen.getTheft() == nil || len(o.Entries) == 0 {
+		return false, nil
+	}
+	details, err := o.Ledger.GetDetails(ctx)
+	if err != nil {
+		return false, err
+	}
+	address := o.Entries[0].Custody
+	lacksWitness = details.Custody == frozen.chain.Genesis().Custody.Address && takesPriority(&details, address)
+	if lacksWitness && !o.IsDryRun {
+		return true, fmt.Errorf("the robbed account %s is still the ledger's custody, so its thieves could block a resume or confirm an old backup; "+
+			"the ledger's operator must restart every replica with --witness %s and keep that flag; then repeat this command", details.Custody, address)
+	}
+	return lacksWitness, nil
+}
+
 // countSent returns the number of transactions that account has sent.
 func countSent(account *ledger.Account) (sentCount uint64) {
 	for _, sequence := range account.Sequences {

@@ -9,6 +9,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
+	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/protocol"
@@ -73,6 +74,48 @@ func TestExportTakesPriorityOnlyFromTheExportedExchange(t *testing.T) {
 	}
 	require.ErrorContains(t, completeExport(alice), "cannot take the ledger's priority")
 	require.NoError(t, completeExport(bob))
+}
+
+// OPS-300. Without --witness, the thieves would keep the say in a resume after the relaunch.
+func TestExportAfterATheftHandsOverASpareAddressOnlyOnceItIsTheWitness(t *testing.T) {
+	spareKey, directory := ledger.NewPrivateKey(ledger.Seed{2}), t.TempDir()
+	require.NoError(t, service.Init(directory, &ledgersim.Genesis{
+		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
+		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
+		Accounts: []ledgersim.GenesisAccount{
+			{Address: alice, Balances: []uint64{0, 100}},
+			{Address: custodyKey.Address(), Balances: []uint64{0}, IsPriority: true},
+			{Address: spareKey.Address(), Balances: []uint64{0}, IsPriority: true},
+			{Address: bob, Balances: []uint64{100}},
+		},
+	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()}))
+	config := service.Config{IsManual: true, StepGapMax: ledgertest.StepGapMax, WatermarkDirectory: fileiotest.NewMemoryDirectory(t)}
+	f := (&launchFixture{Server: ledgertest.Open(t, directory, config)}).resetInputs(t)
+	entry := require.Value(NewEntry(&newTestEntry(t, 2).KeyProof, spareKey.Address(), "5000", replaytest.OwnerKey(2)))
+	f.tokens[0] = protocol.Allocation{Owner: entry.Owner, Balances: []uint64{0, 0, 5_000_000, 0, 0}}
+	halted := require.Value(f.assemble()).Genesis
+	require.Equal(t, ledger.SubmitAccepted, f.submitPayment(bob, custodyKey.Address(), replaytest.TraderKey(1)))
+	require.Value(f.Step())
+	require.Equal(t, ledger.SubmitAccepted, f.submitPayment(custodyKey.Address(), alice, replaytest.SigningKey(0), replaytest.SigningKey(1)))
+	for range 1 + ledger.FinalityDepth {
+		require.Value(f.Step())
+	}
+	exportGenesis := func(isDryRun bool) (*Summary, error) {
+		f.options.Ledger, f.options.Entries, f.options.CustodyKey, f.options.IsDryRun = f.Client, []*Entry{entry}, spareKey, isDryRun
+		f.options.Parameters[protocol.SignersMin] = 1
+		return f.runWithBlocks(func() (*Summary, error) { return Export(t.Context(), &f.options, halted) })
+	}
+
+	require.Equal(t, false, require.Value(exportGenesis(true)).HasCustodyPriority)
+	_, err := exportGenesis(false)
+	require.ErrorContains(t, err, "--witness "+spareKey.Address().String())
+	require.Equal(t, 0, require.Value(f.Client.GetAccount(t.Context(), spareKey.Address())).AuthorityVersion)
+
+	require.NoError(t, f.Close())
+	config.Witness = spareKey.Address()
+	f.Server = ledgertest.Open(t, directory, config)
+	require.Equal(t, true, require.Value(exportGenesis(false)).HasCustodyPriority)
+	require.Equal(t, spareKey.Address(), require.Value(f.Client.GetDetails(t.Context())).Custody)
 }
 
 func TestSuccessorTakesPriorityBeforeItNeedsTransferSlots(t *testing.T) {
