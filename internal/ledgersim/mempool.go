@@ -22,6 +22,9 @@ type pendingSender struct {
 	cursor       scheduleCursor
 	eviction     evictionState
 	lanes        [ledger.LaneCount]laneHeap
+	// laneTurns holds, for each lane, the turnCount of its last selection in a small share. Like slotRound, it only orders a selection.
+	laneTurns [ledger.LaneCount]uint64
+	turnCount uint64
 	// consecutiveEnds caches findFreeSequence, so that repeated queries do not walk a long lane
 	// again. Every unexecuted sequence number below a lane's value is pending.
 	consecutiveEnds [ledger.LaneCount]uint64

@@ -200,11 +200,13 @@ func (s *selection) selectByBalanceAndAge(bytesPerTransfer, laneUseMax int) {
 	hasUsedSlot := func(index uint32) bool {
 		return s.items[index].size.transfers > 0 && s.round.hasAgeSlot[s.items[index].entry.Sender]
 	}
+	interleaved := s.interleaveLanes(byAge)
 	if len(s.round.hasAgeSlot) > 0 {
-		s.selectInOrder(slices.DeleteFunc(slices.Clone(byAge), hasUsedSlot), smallShare, eighth)
+		s.selectInOrder(slices.DeleteFunc(slices.Clone(interleaved), hasUsedSlot), smallShare, eighth)
 	}
-	s.selectInOrder(byAge, smallShare, eighth)
-	s.selectInRotation(byAge, capacity{bytes: eighth.bytes / 2, weightBytes: eighth.weightBytes / 2})
+	s.selectInOrder(interleaved, smallShare, eighth)
+	s.selectInRotation(interleaved, capacity{bytes: eighth.bytes / 2, weightBytes: eighth.weightBytes / 2})
+	s.recordLaneTurns(interleaved)
 	s.selectInOrder(byAge, unlimitedShare, capacity{})
 	s.round.recordSelection(slotCount, wonByBalance, s.listSelectedTransfers(unselected))
 }
