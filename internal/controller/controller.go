@@ -76,7 +76,9 @@ type Controller struct {
 	excusedHeight uint64
 	missedBlocks  uint64
 	// chainExcusedHeights holds, by height modulo its length, the excusedHeight that the chain up to that block implies.
-	chainExcusedHeights [ledger.FinalityDepth + 2]uint64
+	chainExcusedHeights [ledger.FinalityDepth + 2]heightRange
+	// restoredHeight is the head of the chain that ReplaceChain took.
+	restoredHeight uint64
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt
@@ -140,9 +142,7 @@ func (c *Controller) ReplaceChain(chain *replay.Chain) {
 	c.isChainObsolete = false
 	c.nonFinalBlocks = replay.FinalityQueue{}
 	c.excusedHeight = chain.Head().Height
-	for index := range c.chainExcusedHeights {
-		c.chainExcusedHeights[index] = c.computeRestoredExcusedHeight()
-	}
+	c.resetChainExcusedHeights()
 	c.checkpoints = map[uint64]protocol.Checkpoint{chain.Head().Height: chain.Head()}
 	c.feed = pricefeed.New(c.config.Genesis)
 	c.unsampledBlock = nil

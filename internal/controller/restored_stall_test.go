@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"math/bits"
 	"testing"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -12,61 +13,96 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-func TestRestoredNodeReportsAStallThatPrecedesItsSnapshot(t *testing.T) {
-	for _, missedCount := range []int{4, 8} {
-		continuous, restored := getSettlementsAfterRestore(t, replaytest.NewGenesis(4, 1), missedCount, false)
-		require.Equal(t, [2]api.SettlementState{api.SettlementStalled, api.SettlementStalled}, [2]api.SettlementState{continuous.State, restored.State})
+// Each of the first six blocks that miss a batch may start a branch. The other node continues from the missedCount-th of them.
+func TestRestoredNodeNeverContradictsOthersAboutAStall(t *testing.T) {
+	const forkableCount = 6
+	unknownCount := 0
+	for forkMask := range 1 << forkableCount {
+		for _, missedCount := range []int{0, 1, 2, 3, 4, 8} {
+			lastUncertainCount := max(missedCount+1, bits.Len(uint(forkMask)))
+			compareAfterRestore(t, replaytest.NewGenesis(4, 1), true, forkMask, missedCount, func(blockCount int, continuous, restored *scriptedNode) {
+				expected, state := continuous.GetChainSettlement(), restored.GetSettlement().State
+				if chainSettlement := restored.GetChainSettlement(); chainSettlement.State != "" {
+					require.Equal(t, expected, chainSettlement)
+				}
+				if state == "" && blockCount < lastUncertainCount+ledger.FinalityDepth+2 {
+					unknownCount++
+				} else if state != expected.State {
+					t.Fatalf("with forks %06b and a restore at block %d, the state at block %d is %q, expected %q", forkMask, missedCount, blockCount, state, expected.State)
+				}
+			})
+		}
+	}
+	require.Equal(t, true, unknownCount > 0)
+}
+
+func TestRestoredNodeHasTheSameSettlementOnAChainWithoutBranches(t *testing.T) {
+	for _, isEVM := range []bool{false, true} {
+		for missedCount := range 9 {
+			genesis := replaytest.NewGenesis(4, 1)
+			if isEVM {
+				replaytest.ConvertToEVM(genesis)
+			}
+			compareAfterRestore(t, genesis, isEVM, 0, missedCount, func(_ int, continuous, restored *scriptedNode) {
+				require.Equal(t, continuous.GetChainSettlement(), restored.GetChainSettlement())
+			})
+		}
 	}
 }
 
-func TestRestoredNodeHasTheSameSettlementOnAnEVMChain(t *testing.T) {
-	for missedCount := range 6 {
-		genesis := replaytest.NewGenesis(4, 1)
-		replaytest.ConvertToEVM(genesis)
-		continuous, restored := getSettlementsAfterRestore(t, genesis, missedCount, false)
-		require.Equal(t, continuous, restored)
+func TestRestoredNodeKnowsTheSettlementWhileNoBatchIsLate(t *testing.T) {
+	genesis := replaytest.NewGenesis(4, 1)
+	n := startNodeAfterFork(t, genesis, true)
+	restored := startNodeWithChain(t, genesis, require.Value(replay.Restore(genesis, n.Chain().State().EncodeSnapshot())))
+	for range 6 {
+		require.NoError(t, restored.applyEncoded(n.applyEmptyBlocks(1)[0]))
+		require.Equal(t, api.SettlementPaying, restored.GetSettlement().State)
+		require.Equal(t, n.GetChainSettlement(), restored.GetChainSettlement())
 	}
 }
 
-func TestForkAtTheSnapshotIsNoStallOnARestoredNode(t *testing.T) {
-	continuous, restored := getSettlementsAfterRestore(t, replaytest.NewGenesis(4, 1), 1, true)
-	require.Equal(t, api.SettlementPaying, continuous.State)
-	require.Equal(t, continuous, restored)
+func startNodeWithChain(t *testing.T, genesis *protocol.Genesis, chain *replay.Chain) *scriptedNode {
+	n := &scriptedNode{Controller: controller.New(controller.Config{Genesis: genesis}, chain), t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}
+	n.ObserveLedgerHeight(chain.Head().Height)
+	n.runAt(0)
+	return n
 }
 
-func TestExpectedFailureRestoredNodeReportsAStallThatStartsAtItsSnapshot(t *testing.T) {
-	continuous, restored := getSettlementsAfterRestore(t, replaytest.NewGenesis(4, 1), 1, false)
-	require.Equal(t, api.SettlementStalled, continuous.State)
-	require.ExpectedFailure(t, "TABLE-700", restored.State == api.SettlementPaying)
-}
-
-// getSettlementsAfterRestore returns the settlement of a controller that has applied every block, and of one restored at the
-// final block. That block is the missedCount-th to miss a batch. With hasFork, the first of those starts a branch.
-func getSettlementsAfterRestore(t *testing.T, genesis *protocol.Genesis, missedCount int, hasFork bool) (continuous, restored api.Settlement) {
-	startNode := func(chain *replay.Chain) *scriptedNode {
-		n := &scriptedNode{Controller: controller.New(controller.Config{Genesis: genesis}, chain), t: t, genesis: genesis, producer: replaytest.NewProducer(genesis)}
-		n.ObserveLedgerHeight(chain.Head().Height)
-		n.runAt(0)
-		return n
+// startNodeAfterFork returns a node at block 9. With hasFork, no later header of the simulated ledger has branch 0.
+func startNodeAfterFork(t *testing.T, genesis *protocol.Genesis, hasFork bool) *scriptedNode {
+	n := startNodeWithChain(t, genesis, require.Value(replay.New(genesis)))
+	if hasFork {
+		n.producer.Produce()
+		n.producer.Fork(1)
 	}
-	n, trader := startNode(require.Value(replay.New(genesis))), replaytest.TraderAddress(0)
-	// After this fork, no header has the branch of a zero header.
-	n.applyBlock()
-	n.producer.Fork(1)
-	n.applyEmptyBlocks(8)
+	n.applyEmptyBlocks(9)
+	return n
+}
+
+// compareAfterRestore applies 14 blocks that miss a batch, of which those with a bit in forkMask start a branch. After each from the
+// missedCount-th on, it calls compare with a controller that has applied all, and one that continued from that block's state.
+func compareAfterRestore(
+	t *testing.T, genesis *protocol.Genesis, hasEarlierFork bool, forkMask, missedCount int, compare func(blockCount int, continuous, restored *scriptedNode),
+) {
+	n, trader := startNodeAfterFork(t, genesis, hasEarlierFork), replaytest.TraderAddress(0)
 	// These heartbeats lag by two blocks, which only an EVM chain excuses.
 	lagging, _ := n.GetCheckpoint(n.Chain().Final().Height - 2)
 	n.mempool = n.producer.NewHeartbeats(lagging)
 	n.applyBlock(n.producer.NewDeposit(trader, replaytest.Coin, 5000, ""),
 		n.producer.NewOperations(trader, protocol.Withdraw{Asset: replaytest.Coin, Amount: 5000, To: trader}))
-	if hasFork {
-		n.producer.Produce()
-		n.producer.Fork(1)
+	var restored *scriptedNode
+	for index := range 14 {
+		if index == missedCount {
+			restored = startNodeWithChain(t, genesis, require.Value(replay.Restore(genesis, n.Chain().State().EncodeSnapshot())))
+		}
+		if forkMask>>index&1 == 1 {
+			n.producer.Produce()
+			n.producer.Fork(1)
+		}
+		if encoded := n.applyEmptyBlocks(1)[0]; restored != nil {
+			require.NoError(t, restored.applyEncoded(encoded))
+			compare(index+1, n, restored)
+		}
 	}
-	n.applyEmptyBlocks(missedCount)
-	other := startNode(require.Value(replay.Restore(genesis, n.Chain().State().EncodeSnapshot())))
-	for _, encoded := range n.applyEmptyBlocks(ledger.FinalityDepth) {
-		require.NoError(t, other.applyEncoded(encoded))
-	}
-	return n.GetChainSettlement(), other.GetChainSettlement()
+	require.Equal(t, api.SettlementStalled, restored.GetSettlement().State)
 }

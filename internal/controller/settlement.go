@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -47,31 +48,48 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
 }
 
+// heightRange bounds the excusedHeight that the chain up to a block implies. The bounds differ only soon after ReplaceChain,
+// because a state does not show which of its blocks started a fork.
+type heightRange struct{ min, max uint64 }
+
 // updateChainExcusedHeight is updateMissedBlocks without any effect of an orphan, which only some nodes have applied. hasNewBranch is
-// set if the header of head shows a fork, as none of an EVM chain does.
+// set if the header of head has another branch than the last that was applied.
 func (c *Controller) updateChainExcusedHeight(head *event.Block, hasNewBranch bool) {
-	excusedHeight, parentHeight := head.Height, head.Height-1
-	parentExcusedHeight := *c.locateChainExcusedHeight(parentHeight)
-	switch {
-	case hasNewBranch && parentHeight <= parentExcusedHeight:
-		excusedHeight = head.Height + ledger.FinalityDepth
-	case c.hasMissedBatch(head):
-		excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
+	computeHeight := func(parentExcusedHeight uint64, startsBranch bool) uint64 {
+		excusedHeight := head.Height
+		switch {
+		case startsBranch && head.Height-1 <= parentExcusedHeight:
+			excusedHeight = head.Height + ledger.FinalityDepth
+		case c.hasMissedBatch(head):
+			excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
+		}
+		return max(parentExcusedHeight, excusedHeight)
 	}
-	*c.locateChainExcusedHeight(head.Height) = max(parentExcusedHeight, excusedHeight)
+	parent := *c.locateChainExcusedHeight(head.Height - 1)
+	isParentBranchUnknown := c.restoredHeight > 0 && head.Height-1 == c.restoredHeight
+	if head.Source.Branch == 0 { // No block of this chain has started a branch, as on every EVM chain.
+		parent.max, isParentBranchUnknown, hasNewBranch = parent.min, false, false
+	}
+	*c.locateChainExcusedHeight(head.Height) = heightRange{
+		min: computeHeight(parent.min, hasNewBranch && !isParentBranchUnknown),
+		max: computeHeight(parent.max, hasNewBranch || isParentBranchUnknown),
+	}
 }
 
-// computeRestoredExcusedHeight is updateChainExcusedHeight for a head that this controller has not applied. The state counts the
-// missed blocks, but shows no fork. So on the simulated ledger it assumes that the first of them started the deepest fork.
-func (c *Controller) computeRestoredExcusedHeight() uint64 {
-	missedBlocks := c.getRegistry().CountMissedBlocks()
-	if !c.config.Genesis.ChainID.IsEVM() {
-		missedBlocks -= min(missedBlocks, ledger.FinalityDepth+1)
+// resetChainExcusedHeights is updateChainExcusedHeight for a head that this controller has not applied. The state counts the
+// missed blocks. A fork may excuse none of them, or may have started at the head.
+func (c *Controller) resetChainExcusedHeights() {
+	c.restoredHeight = c.chain.Head().Height
+	excused := heightRange{min: c.restoredHeight - c.getRegistry().CountMissedBlocks()}
+	if excused.max = excused.min; c.restoredHeight > 0 && !c.config.Genesis.ChainID.IsEVM() {
+		excused.max = c.restoredHeight + ledger.FinalityDepth
 	}
-	return c.chain.Head().Height - missedBlocks
+	for index := range c.chainExcusedHeights {
+		c.chainExcusedHeights[index] = excused
+	}
 }
 
-func (c *Controller) locateChainExcusedHeight(height uint64) *uint64 {
+func (c *Controller) locateChainExcusedHeight(height uint64) *heightRange {
 	return &c.chainExcusedHeights[height%uint64(len(c.chainExcusedHeights))]
 }
 
@@ -94,13 +112,18 @@ func (c *Controller) GetHaltedSettlement() api.Settlement {
 }
 
 // GetSettlement reports whether custody pays as of the head block. It returns the zero value when this
-// controller cannot tell: while it syncs, and after a halt that other nodes may not share.
+// controller cannot tell: while it syncs, after a halt that other nodes may not share, and while a fork
+// from before the state with which it started may excuse a stall.
 //
 // On an EVM chain it also uses what no derived block shows: a reorg that this node has seen, and a batch that the contract has
 // accepted while finality lags.
 func (c *Controller) GetSettlement() api.Settlement {
 	if !c.config.Genesis.ChainID.IsEVM() {
-		return c.GetChainSettlement()
+		withoutForks, withForks := c.describeChainSettlements()
+		if withoutForks.State != withForks.State {
+			return api.Settlement{}
+		}
+		return withForks // It names no signer as withholding that a fork may excuse.
 	}
 	delay := c.computeDelay(c.excusedHeight)
 	if batches := c.listSignableBatches(); len(batches) > 0 && batches[0].Transaction.Sequence < c.poster.acceptedSequence {
@@ -109,9 +132,25 @@ func (c *Controller) GetSettlement() api.Settlement {
 	return c.describeSettlement(delay)
 }
 
-// GetChainSettlement is GetSettlement from the blocks of the current chain alone, so that all nodes agree on it.
+// GetChainSettlement is GetSettlement from the blocks of the current chain alone, so that all nodes agree on it. It returns
+// the zero value while any field depends on forks from before the state with which this controller started.
 func (c *Controller) GetChainSettlement() api.Settlement {
-	return c.describeSettlement(c.computeDelay(*c.locateChainExcusedHeight(c.chain.Head().Height) + c.countUnderivedBlocks()))
+	withoutForks, withForks := c.describeChainSettlements()
+	if !reflect.DeepEqual(withoutForks, withForks) {
+		return api.Settlement{}
+	}
+	return withForks
+}
+
+// describeChainSettlements returns the settlement for each bound of the head's heightRange. Every height between them gives
+// the same value if these are equal, because each field is monotonic in that height.
+func (c *Controller) describeChainSettlements() (withoutForks, withForks api.Settlement) {
+	excused, underivedBlocks := c.locateChainExcusedHeight(c.chain.Head().Height), c.countUnderivedBlocks()
+	withForks = c.describeSettlement(c.computeDelay(excused.max + underivedBlocks))
+	if excused.min == excused.max {
+		return withForks, withForks
+	}
+	return c.describeSettlement(c.computeDelay(excused.min + underivedBlocks)), withForks
 }
 
 // countUnderivedBlocks returns how many heights an EVM chain with slow finality already has when a block is derived. No batch of that

@@ -89,9 +89,7 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 	status.State = api.NodeState(current.State)
 	status.Signing = false
 	status.Settlement = source.GetSettlement()
-	if source.Chain().Genesis().EVM != nil {
-		status.ChainSettlement = new(source.GetChainSettlement())
-	}
+	status.ChainSettlement = new(source.GetChainSettlement())
 	status.Head = current.Head
 	status.SignedHead = nil
 	if heads := source.GetHeads(); len(heads.Headers) > 0 && heads.GetLast().Height == current.Head.Height {
@@ -124,6 +122,8 @@ func (p *statusPublisher) describeStatus(source *controller.Controller, identity
 		status.Detail = "waiting for the ledger"
 	case current.State == controller.Syncing:
 		status.Detail = fmt.Sprintf("catching up with the ledger at height %d", current.LedgerHeight)
+	case current.State == controller.Live && status.Settlement.State == "": // It signs meanwhile.
+		status.State, status.Detail = api.StateSyncing, "a batch is late; waiting for the blocks that tell a stall from a fork"
 	case current.IsReplayOnly:
 		status.Detail = protocol.CheckSignedRules(signers.Parameters()[protocol.RulesVersion]).Error()
 	default:

@@ -46,7 +46,7 @@ type NodeStatus struct {
 	// LacksFrozenState is set if the node has halted, but serves as little as a syncing one for good.
 	LacksFrozenState bool
 	Settlement       api.Settlement
-	// ChainSettlement is Settlement from the blocks alone. It is nil unless they can differ, as on an EVM chain.
+	// ChainSettlement is Settlement from the blocks alone. It is nil if Settlement stands for it, and has no State while a live node cannot tell.
 	ChainSettlement *api.Settlement
 	// SummarizeProposals is nil until the node is live.
 	SummarizeProposals func() api.ProposalSummary

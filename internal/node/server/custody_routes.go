@@ -85,6 +85,13 @@ func (s *Server) getQueue(ctx context.Context, input *queueInput) (api.Queue, er
 			deferrals = copyDeferrals(outbox, input.Limit)
 		})
 		status := s.getNodeStatus()
+		if status.State == api.StateLive && status.Head.BlockHash != r.asOf.BlockHash {
+			return api.Queue{}, newBehindError(r.asOf.Height, status.Head.Height)
+		}
+		if status.ChainSettlement != nil && status.ChainSettlement.State == "" && status.State != api.StateHalted {
+			return api.Queue{}, render.NewError(api.CodeSyncing,
+				"this node has just continued from a saved state, and cannot yet tell why a batch is late; retry or use another node")
+		}
 		unpaidCount := stats.QueuedLimitRefunds + stats.QueuedOthers + stats.OutstandingTransfers
 		return api.Queue{
 			AsOf: r.asOf, LimitRefundCount: stats.QueuedLimitRefunds, WithdrawalCount: stats.QueuedOthers,

@@ -300,3 +300,14 @@ func TestSwitchKeepsTheOrderCountOfItsOwnOperation(t *testing.T) {
 	n.publishBlock(n.NewOperations(seller, newOrder(2, protocol.Sell, 5_100, 1_000)))
 	require.Equal(t, []int{0, 1}, []int{*n.getOutcomes(firstSwitch)[0].OrderCount, *n.getOutcomes(secondSwitch)[0].OrderCount})
 }
+
+func TestQueueIsRefusedWhileTheNodeCannotTellItsSettlement(t *testing.T) {
+	n := startTestNode(t)
+	n.publishBlock()
+	n.waitForCompleteHistory()
+	stalled := api.Settlement{State: api.SettlementStalled}
+	n.status.Store(&NodeStatus{State: api.StateLive, Settlement: stalled, ChainSettlement: &api.Settlement{}})
+	n.expectError("/v1/queue", http.StatusServiceUnavailable, api.CodeSyncing, "why a batch is late")
+	n.status.Store(&NodeStatus{State: api.StateLive, Settlement: stalled, ChainSettlement: &stalled})
+	require.Equal(t, stalled, getJSON[api.Queue](n, "/v1/queue").Settlement)
+}
