@@ -132,6 +132,50 @@ func TestExchangeThatRefusesTransfersKeepsTheCustodyRoleWhileItPays(t *testing.T
 	}
 }
 
+// OPS-800: release 0.5.0 launched an exchange on the spare address during the first one's closing notice.
+func TestClaimantTakesTheCustodyRoleOnceItsPredecessorHasFinishedClosing(t *testing.T) {
+	for name, remainingBalance := range map[string]uint64{"empty": 0, "with coins": 2} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := startSignedLedger(t)
+				l.shortenSuccessionDelay()
+				closing, successor, signers := l.keys[0].Address(), l.spareKey.Address(), l.handOverSpare()
+				expectRoles := func(custody ledger.Address, claimants ...ledger.Address) {
+					t.Helper()
+					details := fetchJSON[ledgerapi.Details](l, "/v1/details")
+					require.Equal(t, append([]ledger.Address{custody}, claimants...), append([]ledger.Address{details.Custody}, details.Claimants...))
+				}
+				payCoins := func(amount uint64) {
+					l.executeTransactions(l.signAsAccount(closing, ledgertest.NewTransfers(1, servicetest.Recipient, amount), l.keys...))
+				}
+				l.sendAsCustody()
+				time.Sleep(2 * successionDelayBlocks * l.config.BlockInterval)
+				authority := ledgertest.NewAuthority(2, l.keys...)
+				for index := range authority.Keys {
+					authority.Keys[index].Owner = authority.Keys[index].Key.Address()
+				}
+				authority.RefusesTransfers = true
+				l.executeTransactions(l.signAsAccount(closing, []ledger.Operation{{Authority: authority}}, l.keys...))
+				expectRoles(closing, successor)
+				payCoins(ledgertest.InitialBalance - remainingBalance)
+				if remainingBalance == 0 {
+					expectRoles(successor)
+				} else {
+					for range successionDelayBlocks {
+						expectRoles(closing, successor)
+						time.Sleep(l.config.BlockInterval)
+					}
+					expectRoles(successor, closing)
+					payCoins(1) // A closing that was only stalled gets the role back.
+					expectRoles(closing, successor)
+					time.Sleep(successionDelayBlocks * l.config.BlockInterval)
+				}
+				l.expectWitnessKeys(signers...)
+			})
+		})
+	}
+}
+
 func TestRotatedSpareKeyDoesNotBecomeCustody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startSignedLedger(t)
