@@ -12,4 +12,7 @@
 
 **What remains:** Nothing signs the attachment, so a false upstream can supply a false one.
 
+**No fix is possible for an existing ledger:** `ledger init` puts only the attachment's presence into the description, and nothing of it into block 0. So a mirror of 0.5.0 with a damaged or false attachment is also a correct mirror of a ledger that was
+created with those bytes. A restore must accept both or refuse both, and refusing loses a devnet's only copy. A new ledger could commit to the hash, in a new genesis format or a signed route. Neither was built, because only a devnet has an attachment.
+
 **Tests:** `TestRestoreRefusesAMirrorsDamagedAttachmentUntilTheMirrorHasCopiedItAgain` and `TestMirrorReturnsToItsFirstUpstreamOnceThatIsCurrent`.

@@ -70,6 +70,8 @@ It then deleted the only copy of the lost blocks and reported no halt, against N
 | Discard only after an operator's decision | No header records `--abandon-lost-blocks`, and an endpoint's word is unsigned. A signed record needs a new header format. `epoch_min` already states that decision, and prevents the copy. |
 
 - **Decision:** Every node halts for a lost final block again, and none deletes its data directory. NODE-82 is open as at 699c950e: it costs a second emptying.
+- **No fix is possible in the node:** It gets the same blocks from its peers and the same later header, whether an operator has abandoned those blocks or the ledger has lost them unnoticed. So it halts in both cases or in neither.
+  It could only avoid the copy by waiting for a ledger that serves no block during a proposal, and an emptied signer could then show no header for it.
 - **Kept:** A starting node waits for the later epoch's header, and an emptied one for an endpoint that has reached its final block or for a live peer. Both only delay `live`.
 - **Tests:** `TestSyncingNodeHaltsForTheLossOfBlocksThatOnlyItsPeerHasShown` fails with the discard. The test of the discard and `--before-ledger` are expected failures.
   The tests of a restart in between and of a directory with a file were deleted, because they covered only the conditions of the discard.

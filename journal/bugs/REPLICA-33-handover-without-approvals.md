@@ -12,7 +12,8 @@
 
 **What remains:** Whoever holds both keys, and has put the next one on every replica, can sign such a header. The blocks do not record the approvals, so nothing distinguishes it from a real one.
 
-**No fix is possible in the ledger:** Whoever can write to every replica can also start it with `--witness` and an account of its own, whose approval then counts. Only nodes could enforce approvals,
+**No fix is possible in the ledger:** Whoever can write to every replica can also start it with `--witness` and an account of its own, whose approval then counts.
+`TestExpectedFailureOperatorOfTheReplicasNeedsTheExchangesApprovalsForAHandover` does that without any shown header, so no check of one can help. Only nodes could enforce approvals,
 and header version 2 has no field for them. Accepting only a header of an earlier epoch was considered; after the first resume, the forger picks one.
 
 **Test:** `TestOnlyAHeaderOfTheNextKeyStartsAHandoverWithoutApprovals`.

@@ -2,19 +2,23 @@ package service_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 )
 
 func TestExpectedFailureHolderOfBothProducerKeysNeedsApprovalsForAHandover(t *testing.T) {
@@ -23,6 +27,25 @@ func TestExpectedFailureHolderOfBothProducerKeysNeedsApprovalsForAHandover(t *te
 		saveNextKey(t, l.directory)
 		require.Equal(t, http.StatusOK, l.postJSON("/v1/heads", signFinalHandover(nextProducerKey, nextProducerKey)))
 		time.Sleep(5 * time.Second)
+		require.ExpectedFailure(t, "REPLICA-33", l.fetchHandovers().Len() == 1)
+	})
+}
+
+// Whoever can put a key on every replica can also set Config.Witness, so no check of a shown header could close REPLICA-33.
+func TestExpectedFailureOperatorOfTheReplicasNeedsTheExchangesApprovalsForAHandover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		saveNextKey(t, l.directory)
+		var approvals []ledger.KeySignature
+		for _, key := range l.handOverSpare() {
+			approvals = append(approvals, ledgerapi.ApproveHandover(ledgertest.ChainID, key, nextProducerKey.PublicKey()))
+		}
+		request := ledgerapi.SignHandoverRequest(ledgertest.ChainID, ledgertest.NewProducerKey(), nextProducerKey.PublicKey(), approvals)
+		require.Equal(t, http.StatusConflict, l.postJSON(ledgerapi.HandoverPath, request))
+		_ = l.stop() // Run reports the Close.
+		l.config.Witness = l.spareKey.Address()
+		l.startProducer()
+		l.postJSON(ledgerapi.HandoverPath, request)
 		require.ExpectedFailure(t, "REPLICA-33", l.fetchHandovers().Len() == 1)
 	})
 }
@@ -47,6 +70,53 @@ func TestExpectedFailureRestoreRefusesTheDamagedAttachmentOfAnEarlierReleasesMir
 	damageFiles(t, filepath.Join(lost.mirrorDirectory, datadir.AttachmentFileName), flipLastBit)
 	_, err := service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: lost.mirrorDirectory, WatermarkDirectory: t.TempDir()})
 	require.ExpectedFailure(t, "LEDGER-402", err == nil && string(require.Value(os.ReadFile(filepath.Join(directory, datadir.AttachmentFileName)))) != "attached")
+}
+
+// resumeCopy resumes a copy of backup on a new machine without any report, and returns its heads after producing for duration.
+func (l *signedLedger) resumeCopy(backup string, duration time.Duration) ledgerapi.SignedHeads {
+	l.rebootMachine()
+	l.directory = copyDirectory(l.t, backup)
+	l.recoverDirectory(consensus.Waivers{Reports: true})
+	l.startProducer()
+	time.Sleep(resumeDuration + duration)
+	l.expectEpoch(1)
+	return l.fetchHeads()
+}
+
+func TestExpectedFailureSecondForcedResumeSupersedesTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		backup := l.createBackup()
+		abandoned := l.resumeCopy(backup, 5*time.Second)
+		current := l.resumeCopy(backup, 10*time.Second)
+		l.rebootMachine()
+		l.startProducer()
+		require.Equal(t, http.StatusOK, l.postJSON(ledgerapi.ReportsPath, l.signReport(current, l.keys...)))
+		l.postJSON("/v1/heads", abandoned)
+		time.Sleep(resumeDuration)
+		require.ExpectedFailure(t, "LEDGER-404", l.fetchStatus().Objection != "")
+
+		l.rebootMachine()
+		l.recoverDirectory(abandonment)
+		l.startProducer()
+		time.Sleep(resumeDuration)
+		l.expectEpoch(2)
+		kept := fetchJSON[ledgerapi.SignedHeads](l, fmt.Sprint("/v1/heads?height=", require.Value(ledger.DecodeHeader(current.Headers[len(current.Headers)-1])).Height))
+		require.Equal(t, current, kept)
+	})
+}
+
+func TestExpectedFailureRunningReplicaStopsOnceItIsShownItsResumedCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startSignedLedger(t)
+		moved := &signedLedger{t: t, config: l.config, stop: func() error { return nil }}
+		later := moved.resumeCopy(l.createBackup(), 5*time.Second)
+		_ = moved.stop() // Run reports the Close.
+		require.Equal(t, http.StatusConflict, l.postJSON("/v1/heads", later))
+		shownHeads := l.fetchHeads()
+		time.Sleep(resumeDuration)
+		require.ExpectedFailure(t, "LEDGER-404", l.fetchStatus().Proposal == nil && !reflect.DeepEqual(shownHeads, l.fetchHeads()))
+	})
 }
 
 func TestExpectedFailureLedgerRepeatsAnAbandonedHandover(t *testing.T) {
