@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -117,6 +118,9 @@ func (s *Sender) startDelivery(e *entry) {
 		delivery.Deadline = e.call.deadline
 	case api.IsUrgent(operations):
 		e.kind = submit.KindUrgent
+		delivery.CancelsAll = e.call != nil && slices.ContainsFunc(s.decodeOperations(operations), func(operation protocol.Operation) bool {
+			return operation == protocol.CancelAll{Market: protocol.AllMarkets}
+		})
 	}
 	delivery.Kind, s.entries[delivery.ID] = e.kind, e
 	s.machine.Add(delivery)

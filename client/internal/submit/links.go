@@ -168,7 +168,7 @@ func (m *Machine) retryEntries(node int, entries []*entry, retryAfter time.Durat
 		m.leaveNode(node)
 	}
 	for _, e := range entries {
-		e.failedNode = failedNode
+		e.failedNode, e.lacksFunds = failedNode, false
 		m.schedule(e, m.now)
 	}
 	if delay := m.computeDelay(attemptCount); delay > 0 {
@@ -179,7 +179,7 @@ func (m *Machine) retryEntries(node int, entries []*entry, retryAfter time.Durat
 // retryEntry offers e only to the second node at once, because the cause is rarely the node.
 func (m *Machine) retryEntry(e *entry, node int) {
 	m.leaveNode(node)
-	e.failedNode = node
+	e.failedNode, e.lacksFunds = node, false
 	attemptCount := 1
 	if e.retryCount++; e.retryCount > 1 {
 		attemptCount = e.retryCount * m.config.NodeCount

@@ -82,6 +82,8 @@ type entry struct {
 	// failedNode has failed it last, and claimingNode has made the claim that is being verified. Both may be noNode.
 	failedNode, claimingNode int
 	retryCount, refusalCount int
+	// lacksFunds is set if its last failure was a refusal for lack of funds.
+	lacksFunds bool
 	// mayBeAccepted is set once a node has admitted it, or has left it unanswered.
 	mayBeAccepted bool
 	// wasAdmitted is set once the ledger has had it. refusalHeight is the head at the first refusal since then, or 0.

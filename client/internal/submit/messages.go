@@ -30,6 +30,8 @@ type Delivery struct {
 	Lane     Lane
 	Sequence uint64
 	Kind     Kind
+	// CancelsAll is set if it cancels every order of its account, and so covers each earlier cancel.
+	CancelsAll bool
 	// NeedsReceipt is set if its success must be verified. Every failure must.
 	NeedsReceipt bool
 	// IsResumed is set if another process may have sent it.

@@ -122,7 +122,7 @@ func (r *scriptRunner) applyInput(line string) (outputs []string) {
 		r.Add(Delivery{
 			ID: parseID(r.words[0]), Lane: r.parseLane(), Sequence: r.parseNumber("sequence", 0),
 			Kind: Kind(slices.Index(kindNames, r.findOption("kind", "other"))), NeedsReceipt: r.hasFlag("payment"),
-			IsResumed: r.hasFlag("resumed"), IsKeyless: r.hasFlag("keyless"), Deadline: r.parseDeadline(),
+			CancelsAll: r.hasFlag("cancels_all"), IsResumed: r.hasFlag("resumed"), IsKeyless: r.hasFlag("keyless"), Deadline: r.parseDeadline(),
 		})
 	case "call":
 		r.RequestCredit(&Ticket{Deadline: r.parseDeadline(), Call: r.words[0]})

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,20 +36,28 @@ func (m *Machine) retryGaps(l *lane) {
 
 func (e *entry) isUnpaid() bool { return e.cause == ledger.SubmitInsufficientFunds }
 
-// findBlockedEntry returns the first urgent entry that a node follows behind an unpaid one, or nil.
-func (l *lane) findBlockedEntry() *entry {
+// findBlockedEntry returns the first entry with CancelsAll that a node follows behind an unpaid one, or else the first urgent one, or nil.
+func (l *lane) findBlockedEntry() (blocked *entry) {
 	if index := slices.IndexFunc(l.entries, (*entry).isUnpaid); index >= 0 {
 		for _, e := range l.entries[index+1:] {
 			if e.Kind == KindUrgent && e.link != nil && !e.isIncluded {
-				return e
+				if e.CancelsAll {
+					return e
+				}
+				blocked = cmp.Or(blocked, e)
 			}
 		}
 	}
-	return nil
+	return blocked
 }
 
-// consolidateUnpaidLanes sends the entries of each unpaid lane to the node of its blocked entry. Only a no-op returns to the node that
-// has failed it last, because a second node must confirm any other refusal.
+// yieldsTo reports whether one refusal for lack of funds, by the node of blocked, abandons e.
+func (e *entry) yieldsTo(blocked *entry) bool {
+	return e.Sequence < blocked.Sequence && (e.Kind == KindOther || (e.Kind == KindUrgent && blocked.CancelsAll))
+}
+
+// consolidateUnpaidLanes sends the entries of each unpaid lane to the node of its blocked entry. Only a no-op, or an entry that lacks
+// funds ahead of a cancel-all, returns to the node that has failed it last, because a second node must confirm any other refusal.
 func (m *Machine) consolidateUnpaidLanes() {
 	for l := range m.unpaidLanes {
 		blocked := l.findBlockedEntry()
@@ -61,8 +70,9 @@ func (m *Machine) consolidateUnpaidLanes() {
 		target, releasedByNode := blocked.link, make([][]*entry, len(m.links))
 		var moved []*entry
 		for _, e := range l.entries {
+			mayReturn := e.Kind == KindNoOp || (e.lacksFunds && blocked.CancelsAll && e.yieldsTo(blocked))
 			switch {
-			case e.link == target || e.isIncluded || (e.Kind != KindNoOp && e.failedNode == target.node):
+			case e.link == target || e.isIncluded || (e.failedNode == target.node && !mayReturn):
 			case e.link != nil:
 				e.mayBeAccepted, releasedByNode[e.link.node], moved = true, append(releasedByNode[e.link.node], e), append(moved, e)
 			case m.waiting[e] && e.dueTime <= m.now && !e.isReplaced():
@@ -78,11 +88,11 @@ func (m *Machine) consolidateUnpaidLanes() {
 	}
 }
 
-// blocksUnpaidLane reports whether node has the blocked entry of an unpaid lane, and e precedes it.
+// blocksUnpaidLane reports whether node has the blocked entry of an unpaid lane, and e yields to it.
 func (m *Machine) blocksUnpaidLane(e *entry, node int) bool {
-	if e.Kind != KindOther || !m.unpaidLanes[e.lane] {
+	if e.Kind == KindNoOp || !m.unpaidLanes[e.lane] {
 		return false
 	}
 	blocked := e.lane.findBlockedEntry()
-	return blocked != nil && blocked.link.node == node && e.Sequence < blocked.Sequence
+	return blocked != nil && blocked.link.node == node && e.yieldsTo(blocked)
 }

@@ -186,9 +186,10 @@ func (m *Machine) applyRefusal(e *entry, node int, refusal *api.Refusal, height 
 		return
 	}
 	e.refusalCount++
+	e.lacksFunds = refusal.Code == ledger.SubmitInsufficientFunds
 	e.refusalHeight = cmp.Or(e.refusalHeight, height)
 	switch {
-	case refusal.Code == ledger.SubmitInsufficientFunds && m.blocksUnpaidLane(e, node): // Another gateway's copy would split the lane.
+	case e.lacksFunds && m.blocksUnpaidLane(e, node): // Another gateway's copy would split the lane.
 		m.abandonEntry(e, refusal.Code)
 	case e.refusalCount < min(2, m.config.NodeCount):
 	case refusal.Code == ledger.SubmitSequenceTooHigh: // The ledger would refuse a no-op too.

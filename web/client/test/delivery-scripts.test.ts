@@ -57,7 +57,11 @@ function parseInput(command: string, options: Arguments, nowMs: number): Input {
     case "add": {
       const kind = (options.getText("kind") ?? "other") as Delivery["kind"];
       const [isPayment, isResumed, isKeyless] = ["payment", "resumed", "keyless"].map((name) => options.hasFlag(name));
-      return { type: "add", delivery: { id, lane, sequence, kind, isPayment, isResumed, isKeyless, deadlineMs } };
+      const cancelsAll = options.hasFlag("cancels_all");
+      return {
+        type: "add",
+        delivery: { id, lane, sequence, kind, cancelsAll, isPayment, isResumed, isKeyless, deadlineMs },
+      };
     }
     case "update": {
       const [height, nextUpdateMs, pauseMs] = ["height", "next_ms", "pause_ms"].map((name) => options.getNumber(name));

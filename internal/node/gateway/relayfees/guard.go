@@ -85,7 +85,7 @@ type admission struct {
 type senderRecord struct {
 	// account is the latest payer for which the key was authorized.
 	account ledger.Address
-	// cancellation is the slot of the latest admitted cancellation.
+	// cancellation is the slot of the latest admitted cancellation, or of a pending one that follows that in its lane.
 	cancellation slot
 }
 
@@ -264,10 +264,16 @@ func (g *Guard) recordSender(position slot, checked *request, isAdmitted bool) {
 		return
 	}
 	record, _ := g.senders.Get(position.sender)
-	if record.account = checked.lastPayer; isAdmitted && checked.isCancellation() {
+	if record.account = checked.lastPayer; isAdmitted && checked.isCancellation() && !g.isPendingAfter(record.cancellation, position) {
 		record.cancellation = position
 	}
 	g.senders.Add(position.sender, record)
+}
+
+// isPendingAfter reports whether later has an admission, and follows earlier in its lane.
+func (g *Guard) isPendingAfter(later, earlier slot) bool {
+	_, isPending := g.admissions[later]
+	return isPending && later.laneKey == earlier.laneKey && earlier.sequence < later.sequence
 }
 
 // tryDebitNoOps subtracts count from the no-ops of the sender's account, or else from the shared ones, and returns true, or changes nothing if too few remain.
@@ -276,8 +282,7 @@ func (g *Guard) tryDebitNoOps(state *exchange.State, position slot, count uint64
 	if !found {
 		record.account, found = g.findGrantor(state, position.sender)
 	}
-	_, isPending := g.admissions[record.cancellation]
-	precedesCancel := isPending && position.lane == record.cancellation.lane && position.sequence < record.cancellation.sequence
+	precedesCancel := g.isPendingAfter(record.cancellation, position)
 	switch remainingCount := getCount(g.noOpCounts, record.account, initialNoOpCount); {
 	case !found:
 		return false

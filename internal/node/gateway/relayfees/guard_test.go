@@ -109,6 +109,19 @@ func TestNoOpsOfRefusedTransactionsPrecedeACancel(t *testing.T) {
 	}
 }
 
+// LAST-710: a client retries a cancel by id after it has sent a cancel-all.
+func TestEarlierCancelKeepsTheNoOpsAheadOfALaterOne(t *testing.T) {
+	f := newFixture(10_000)
+	f.submitRepeatedly(tradeKey, largeAsk, 1)
+	f.applyBlock()
+	f.noOpCounts.Add(owner, reservedNoOpCount)
+	cancel, noOp := f.NewOperations(tradeKey, delegate(protocol.CancelOrder{ID: 1})), f.NewOperations(tradeKey, protocol.NoOp{})
+	cancelAll := f.NewOperations(tradeKey, delegate(protocol.CancelAll{Market: protocol.AllMarkets}))
+	for _, submitted := range []ledger.IncludedTransaction{cancelAll, cancel, noOp} {
+		require.Equal(t, "", f.Admit(f.chain.State(), &submitted.Transaction).Code)
+	}
+}
+
 // EVM-4: after a failover or a restart, a key's first request may be a no-op.
 func TestGrantsNameTheAccountOfAKeysNoOps(t *testing.T) {
 	const freeNoOpCount = initialNoOpCount - reservedNoOpCount

@@ -59,6 +59,8 @@ interface Entry extends Delivery {
   refusalHeight?: number;
   hasWaitedForPause?: boolean;
   failedNode?: number;
+  /** Whether its last failure was a refusal for lack of funds. */
+  lacksFunds?: boolean;
   retryCount: number;
   refusalCount: number;
   /** The code of its first abandonment, which is that of its failure. */
@@ -241,16 +243,19 @@ export class DeliveryMachine {
   }
 
   /**
-   * Sends the entries of each lane to the node of its findBlockedEntry. Only a no-op returns to the node that has failed
-   * it last, because a second node must confirm any other refusal.
+   * Sends the entries of each lane to the node of its findBlockedEntry. Only a no-op, or an entry that lacks funds ahead
+   * of a cancel-all, returns to the node that has failed it last, because a second node must confirm any other refusal.
    */
   #consolidateUnpaidLanes(): void {
     for (const lane of this.#lanes.values()) {
-      const target = findBlockedEntry(lane)?.link;
+      const blocked = findBlockedEntry(lane);
+      const target = blocked?.link;
       if (!target) continue;
       const moved = lane.filter((entry) => {
         if (entry.link === target || entry.inclusionHead !== undefined) return false;
-        if (entry.kind !== "no_op" && entry.failedNode === target.node) return false;
+        const mayReturn =
+          entry.kind === "no_op" || (entry.lacksFunds && blocked.cancelsAll && yieldsTo(entry, blocked));
+        if (entry.failedNode === target.node && !mayReturn) return false;
         return !!entry.link || (this.#waiting.has(entry) && this.#getSendTimeMs(entry) <= this.#nowMs);
       });
       for (const link of this.#links) {
@@ -261,10 +266,10 @@ export class DeliveryMachine {
     }
   }
 
-  /** Reports whether node has the blocked entry of the lane, and entry precedes it. */
-  #blocksUnpaidLane({ kind, lane, sequence }: Entry, node: number): boolean {
-    const blocked = kind === "other" ? findBlockedEntry(this.#getLane(lane)) : undefined;
-    return blocked?.link?.node === node && sequence < blocked.sequence;
+  /** Reports whether node has the blocked entry of the lane, and entry yields to it. */
+  #blocksUnpaidLane(entry: Entry, node: number): boolean {
+    const blocked = entry.kind === "no_op" ? undefined : findBlockedEntry(this.#getLane(entry.lane));
+    return blocked?.link?.node === node && yieldsTo(entry, blocked);
   }
 
   #leaveIfSilent(link: Link): void {
@@ -381,8 +386,9 @@ export class DeliveryMachine {
     if (code === "mempool_full") return;
     if (entry.wasAdmitted) entry.refusalHeight ??= height;
     entry.refusalCount++;
+    entry.lacksFunds = code === "insufficient_funds";
     // Another gateway's copy would split the lane.
-    if (code === "insufficient_funds" && this.#blocksUnpaidLane(entry, node)) return this.#abandonEntry(entry, code);
+    if (entry.lacksFunds && this.#blocksUnpaidLane(entry, node)) return this.#abandonEntry(entry, code);
     if (entry.refusalCount < Math.min(2, this.config.nodeCount)) return;
     const refusedBlockCount = height - (entry.refusalHeight ?? height);
     const mayBeFunded = refusedBlockCount >= 0 && refusedBlockCount < this.config.refusalBlocksMax;
@@ -469,7 +475,7 @@ export class DeliveryMachine {
       this.#leaveNode(node);
     }
     for (const entry of entries) {
-      entry.failedNode = keepsNode ? undefined : node;
+      [entry.failedNode, entry.lacksFunds] = [keepsNode ? undefined : node, false];
       this.#schedule(entry, this.#nowMs);
     }
     const delayMs = this.#computeDelayMs(attemptCount);
@@ -478,7 +484,7 @@ export class DeliveryMachine {
 
   #retryEntry(entry: Entry, node: number): void {
     this.#leaveNode(node);
-    entry.failedNode = node;
+    [entry.failedNode, entry.lacksFunds] = [node, false];
     // Only the second node gets the transaction at once, because the cause is rarely the node.
     const attemptCount = ++entry.retryCount === 1 ? 1 : entry.retryCount * this.config.nodeCount;
     this.#schedule(entry, this.#nowMs + this.#computeDelayMs(attemptCount));
@@ -649,17 +655,23 @@ function sortEntries(entries: Entry[]): Entry[] {
 }
 
 /**
- * Returns the first urgent entry that a node follows behind one that was abandoned for lack of funds. A gateway on an EVM
+ * Returns the first cancel-all, or else the first urgent entry, that a node follows behind one that was abandoned for lack of funds. A gateway on an EVM
  * chain then relays most no-ops only ahead of a cancel that it holds, and a relay posts only the consecutive sequence
  * numbers that it has. So such a lane advances by a few in a block if it is spread over several gateways.
  */
 function findBlockedEntry(lane: Entry[]): Entry | undefined {
   const unpaidIndex = lane.findIndex(({ cause }) => cause === "insufficient_funds");
   if (unpaidIndex < 0) return undefined;
-  return lane.find(
+  const candidates = lane.filter(
     ({ kind, link, inclusionHead }, index) =>
       index > unpaidIndex && kind === "urgent" && link && inclusionHead === undefined,
   );
+  return candidates.find(({ cancelsAll }) => cancelsAll) ?? candidates[0];
+}
+
+/** Reports whether one refusal for lack of funds, by the node of blocked, abandons entry. */
+function yieldsTo({ kind, sequence }: Entry, blocked: Entry): boolean {
+  return sequence < blocked.sequence && (kind === "other" || (kind === "urgent" && !!blocked.cancelsAll));
 }
 
 function formatSlot({ lane, sequence }: Pick<Delivery, "lane" | "sequence">): string {

@@ -9,6 +9,8 @@ export interface Delivery {
   sequence: number;
   /** Urgent transactions and no-ops need no credit. */
   kind: "other" | "urgent" | "no_op";
+  /** Whether it cancels every order of its account, and so covers each earlier cancel. */
+  cancelsAll?: boolean;
   /** Whether its success needs a receipt. Every failure does. */
   isPayment: boolean;
   /** Whether an earlier process may have sent it. */

@@ -16,7 +16,7 @@ const PAYMENT_KINDS = ["transfer", "withdraw", "transfer_token"];
 const ORDER_MEMO_PATTERN = /^[\s\u0085]*(buy|sell)[\s\u0085]/i;
 
 /** What the operations of a transaction do. */
-export interface Content extends Pick<Delivery, "kind" | "isPayment"> {
+export interface Content extends Pick<Delivery, "kind" | "isPayment" | "cancelsAll"> {
   isProtective: boolean;
   /** Whether it only cancels or sets the dead-man switch. */
   isCancel: boolean;
@@ -53,6 +53,7 @@ export function classifyOperations(operations: TransactionSummary["operations"],
     isPayment: kinds.some((kind) => PAYMENT_KINDS.includes(kind)),
     isProtective: hasOnly(PROTECTIVE_KINDS),
     isCancel: hasOnly(CANCEL_KINDS),
+    cancelsAll: selectKinds("cancel_all").some(({ market }) => market === ALL_MARKETS),
     isDeposit: depositMemos.length > 0,
     tradeKeys: summaries.flatMap(({ key }) => key ?? []),
     summaries,

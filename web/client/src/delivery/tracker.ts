@@ -183,7 +183,7 @@ export class SubmissionTracker {
       otherExchangeNodes: new Set(),
       unavailableCount: 0,
     });
-    const flags = { isPayment, isResumed: !isNew, isKeyless: !this.laneFiller };
+    const flags = { isPayment, cancelsAll: content.cancelsAll, isResumed: !isNew, isKeyless: !this.laneFiller };
     const deadlineMs = performance.now() + this.options.submitTimeoutMs;
     this.#step({ type: "add", delivery: { id, lane, sequence, kind, ...flags, deadlineMs } });
     return submission;
