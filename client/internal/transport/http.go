@@ -29,12 +29,25 @@ const (
 func newHTTPLink(caller nodepool.Caller, node int, genesisHash ledger.Hash, blockInterval time.Duration, handler Handler) Link {
 	return newRequestLink(func(ctx context.Context, transactions []*Transaction, handle func(*api.SubmissionUpdate)) error {
 		body := api.SubmissionRequest{Until: api.StageFinal}
+		// isSettled is set for a transaction whose last stage needs no further line.
+		isSettled := make(map[ledger.Hash]bool, len(transactions))
 		for _, transaction := range transactions {
 			body.Transactions = append(body.Transactions, transaction.Sign().Encode())
+			isSettled[transaction.ID] = false
 		}
-		err := ReadUpdates(ctx, caller, node, nodepool.Call{Target: api.SubmissionsPath, Body: body, GenesisHash: genesisHash}, handle)
+		err := ReadUpdates(ctx, caller, node, nodepool.Call{Target: api.SubmissionsPath, Body: body, GenesisHash: genesisHash}, func(update *api.SubmissionUpdate) {
+			for _, progress := range update.Transactions {
+				if _, isSent := isSettled[progress.ID]; isSent {
+					isSettled[progress.ID] = progress.Stage == api.StageUnknown || progress.Stage == api.StageFinal || progress.Stage == api.StageRefused
+				}
+			}
+			handle(update)
+		})
 		if nodepool.HasCode(err, api.CodeOtherExchange) {
 			return fmt.Errorf("%w: %s", ErrOtherGenesis, err.Error())
+		}
+		if err == nil && !slices.ContainsFunc(transactions, func(transaction *Transaction) bool { return !isSettled[transaction.ID] }) {
+			return errDropped // The link follows only those with api.StageUnknown.
 		}
 		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}, requestLimits{
