@@ -278,6 +278,11 @@ The nodes' disks are busier than at 699c950e, and the cause was not traced.
 | The replicas get half | Collapse: cancel p99 28 s, 3,634 failed cancels, blocks up to 9 s apart, and under 1% of the calls completed in the worst 3 s | Cancel p99 0.99 s, no failed cancel, and at least 52% of the calls completed in every 3 s. Accepted orders waited up to 11 s at the p99, and so did deposits. |
 | Region A is cut off for 15 s, at the ordinary load | | The next block after 1.22 s; every payout in at most 2 blocks; no failed call outside A |
 
+## Seventh table
+
+**Question.** Since the sixth table, forks start the backpressure again as promise N19 says, gateways pace their orders by a new signal ([NODE-603](bugs/NODE-603-jitter-mistaken-for-a-queue.md)), and the ledger selects small transactions differently.
+Do the crash, the peak, starved replicas and starved signers still behave as in that table? One machine showed no loss, but it holds 12 signers, a tenth of the state and no link limit, and its crash already meets the target that the reference network misses.
+
 ## What stands in the way
 
 - **A fork costs a withdrawal 4 blocks in the crash.** With a quarter of the signers out, the batch needs region C, and reaches the leader after 241 to 279 ms. So a payout usually takes 2 blocks, and a fork of depth 2 repeats those.
