@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/dev/fault"
 	"github.com/kaldera-market/kaldera/internal/dev/faulty"
@@ -81,6 +83,10 @@ func TestNodeWithoutPeersReportsLateDeliveryUntilTheLedgerRepairsTheBlock(t *tes
 	})
 	node.waitForMetric("kaldera_delivery_late", 1)
 	require.Equal(t, 3, node.getStatus().Height)
+	var queue api.Queue
+	_, body := node.getResponse("/v1/queue")
+	require.NoError(t, json.Unmarshal(body, &queue))
+	require.Equal(t, []any{api.SettlementPaying, false, ""}, []any{queue.Settlement.State, queue.Settlement.DeliveryLate, queue.Settlement.Detail})
 	endpoint.isRepaired.Store(true)
 	waittest.WaitUntil(t, "a block arrives in time", func() bool {
 		network.produceBlocks(1)

@@ -17,6 +17,9 @@
 
 Old and new ran that load at the same time, once each. With 200 ms of jitter, 6,711 calls failed before and none after. With 300 ms, 13,408 and none.
 
+With `--fault starve-replicas` at 3,000 calls a second on four busy cores, three pairs had a cancel p99 of 1.9, 1.0 and 1.4 s before, and 2.0, 1.3 and 10.5 s after. In the last, the generator itself fell behind, and 34 cancels failed.
+A fourth run logged the estimate: it was 0 in every period under the quota, so the signal was the old one.
+
 **Failed attempts,** on a simulated clock. The queue there is one that the ledger does not report, and cancels took under 1 s behind it before.
 
 | Attempt | Slowest cancel, s |

@@ -60,6 +60,9 @@ type fixture struct {
 	// serviceTime is what each transaction takes of the ledger's processor, which is busy until idleTime.
 	serviceTime time.Duration
 	idleTime    time.Time
+	// linkTime is what each transaction takes of the link to the ledger, which is busy until linkIdleTime.
+	linkTime     time.Duration
+	linkIdleTime time.Time
 	// reportedServiceTimeMax is the most that the ledger reports of a batch's wait. With 0 it reports nothing, like that of release 0.5.0.
 	reportedServiceTimeMax time.Duration
 	// searchedFrom is the height below which the ledger's index has expired.
@@ -113,7 +116,12 @@ func (f *fixture) findHeight(id ledger.Hash, heightMin uint64) (height uint64) {
 func (f *fixture) SubmitTransactions(ctx context.Context, transactions ...*ledger.SignedTransaction) (results []ledger.SubmitResult, err error) {
 	var requestDelay, extraDelay time.Duration
 	f.useLedger(func() { requestDelay, extraDelay = time.Duration(f.random.Int64N(int64(roundTrip))), f.extraDelay })
-	wait.Sleep(ctx, requestDelay)
+	var linkDelay time.Duration
+	f.useLedger(func() {
+		linkDelay = max(0, time.Until(f.linkIdleTime)) + f.linkTime*time.Duration(len(transactions))
+		f.linkIdleTime = time.Now().Add(linkDelay)
+	})
+	wait.Sleep(ctx, linkDelay+requestDelay)
 	var serviceDelay time.Duration
 	f.useLedger(func() {
 		serviceDelay = max(0, time.Until(f.idleTime)) + f.serviceTime*time.Duration(len(transactions))

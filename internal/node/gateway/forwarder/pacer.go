@@ -213,6 +213,10 @@ func (p *pacer) recordAnswer(answered *batch, now time.Time, isCatchingUp bool) 
 	delay := p.computeDelay(median)
 	p.answerRate += (float64(p.answeredBytes)/elapsed.Seconds() - p.answerRate) / 2
 	p.urgentRate += (float64(p.urgentBytes)/elapsed.Seconds() - p.urgentRate) / 2
+	// Behind a full window the node sends nothing, but still gets answers.
+	if p.busyPeriodCount++; float64(max(p.sentBytes, p.answeredBytes))/elapsed.Seconds() < pacedBytesPerSecondMin && p.congestedPeriodCount == 0 {
+		p.busyPeriodCount = 0
+	}
 	p.updateLimit(float64(delay)/float64(p.delayTarget), float64(p.sentBytes)/elapsed.Seconds(), int(elapsed/p.period), isCatchingUp)
 	if p.periodCount++; p.periodCount%baselinePeriodCount == 0 {
 		p.baselines = [2]time.Duration{noBaseline, p.baselines[0]}
@@ -246,9 +250,6 @@ func (p *pacer) followLongerRoute(ended periodRoundTrips) {
 // updateLimit follows a period whose median round trip exceeded the baseline by delayRatio times delayTarget. For lack of
 // answers, it may have lasted several periods, which elapsedPeriodCount counts.
 func (p *pacer) updateLimit(delayRatio, sendRate float64, elapsedPeriodCount int, isCatchingUp bool) {
-	if p.busyPeriodCount++; sendRate < pacedBytesPerSecondMin && p.congestedPeriodCount == 0 {
-		p.busyPeriodCount = 0
-	}
 	if p.congestedPeriodCount++; delayRatio <= onsetDelayRatio || p.busyPeriodCount <= warmUpPeriodCount {
 		p.congestedPeriodCount = 0
 	}

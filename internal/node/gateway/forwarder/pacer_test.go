@@ -198,3 +198,17 @@ func TestWaitForTheOwnProcessorStartsNoLimit(t *testing.T) {
 		require.Equal(l.t, 0, l.limitedCount)
 	})
 }
+
+// A full window lets the node send nothing for a period, which is no idle one.
+func TestLimitStartsAgainBehindAFullWindow(t *testing.T) {
+	for _, offerCount := range []time.Duration{3, 4} {
+		runWithPacedLoad(t, func(l *pacedLoad) {
+			l.admittedBytesPerSecondMin = 32_000
+			l.useLedger(func() { l.linkTime = offerCount * offerInterval })
+			l.offerOrders(5 * time.Second)
+			if l.offerOrders(40 * time.Second); l.cancelDelayMax > 2500*time.Millisecond {
+				l.t.Errorf("at 1/%d of the needed capacity, a cancel took %s, expected at most 2.5s", offerCount, l.cancelDelayMax)
+			}
+		})
+	}
+}
