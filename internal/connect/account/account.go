@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,8 +24,6 @@ const (
 	statusAgeMax = 2 * api.StatusIntervalMax
 	// grantReadBlocks is the number of blocks between two reads of the key's grant.
 	grantReadBlocks = 8
-	// networkIDDigitCount is the length of the prefix that names a network's directory.
-	networkIDDigitCount = 16
 )
 
 var (
@@ -123,8 +120,11 @@ func Open(ctx context.Context, nodes *client.Client, options Options) (_ *Accoun
 	if err == nil {
 		err = a.checkOptions(ctx)
 	}
+	var directory string
 	if err == nil {
-		directory := filepath.Join(options.Directory, a.trader.Network().NetworkID.String()[:networkIDDigitCount])
+		directory, err = findStoreDirectory(options.Directory, a.trader.Network())
+	}
+	if err == nil {
 		a.Store, err = openStore(vfs.Default, directory, a.trader.Address(), options.Key.Address())
 	}
 	if err != nil {

@@ -53,7 +53,7 @@ func (a *Account) servesNetwork(ctx context.Context, node *client.Client) bool {
 		return true
 	}
 	network, err := readPageWithRetries(ctx, func() (*api.Network, error) { return node.GetNetwork(ctx) })
-	if err != nil || network.NetworkID != a.trader.Network().NetworkID {
+	if err != nil || network.GenesisHash != a.trader.Network().GenesisHash { // After a handover, a network has several ids.
 		return false
 	}
 	a.verifiedNodes.Store(node, nil)
