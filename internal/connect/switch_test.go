@@ -11,6 +11,15 @@ import (
 	"github.com/kaldera-market/kaldera/ledger"
 )
 
+func requireSwitchOutlastsStart(t *testing.T, f *fixture) {
+	t.Helper()
+	// These transactions follow any removal that the start has requested, in the same lane.
+	for range ledger.FinalityDepth {
+		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
+	}
+	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+}
+
 func TestConnectorWithoutOrdersLeavesTheSwitchAfterACrash(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	f.placeLimitOrder("a", "SELL", "1", "5")
@@ -27,11 +36,7 @@ func TestConnectorWithoutOrdersLeavesTheSwitchAfterACrash(t *testing.T) {
 	f.options.Directory = directory
 	f.startConnector()
 	f.stepUntilReady()
-	// These transactions follow any removal that the start has requested, in the same lane.
-	for range ledger.FinalityDepth {
-		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
-	}
-	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+	requireSwitchOutlastsStart(t, f)
 }
 
 func TestStartSetsTheMissingSwitchOfAnOpenOrder(t *testing.T) {
@@ -60,11 +65,7 @@ func TestConnectorWhoseOrdersHaveClosedLeavesTheSwitchOfAnother(t *testing.T) {
 	f.options = idleOptions
 	f.startConnector()
 	f.stepUntilReady()
-	// These transactions follow any removal that the start has requested, in the same lane.
-	for range ledger.FinalityDepth {
-		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
-	}
-	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+	requireSwitchOutlastsStart(t, f)
 }
 
 func TestLostDirectoryAdoptsTheSwitchOnlyForAnOrderOfItsKey(t *testing.T) {
@@ -85,11 +86,7 @@ func TestLostDirectoryAdoptsTheSwitchOnlyForAnOrderOfItsKey(t *testing.T) {
 	f.placeLimitOrder("b", "SELL", "1", "5")
 
 	restartConnector(idleKey, 0)
-	// These transactions follow any removal that the start has requested, in the same lane.
-	for range ledger.FinalityDepth {
-		f.callWithBlocks("DELETE openOrders?symbol=ORECOIN")
-	}
-	require.Equal(t, true, f.getSwitchTimeMs() > 0)
+	requireSwitchOutlastsStart(t, f)
 
 	restartConnector(otherKey, 0)
 	f.StepUntil("the key with the order removes the switch", func() bool { return f.getSwitchTimeMs() == 0 })

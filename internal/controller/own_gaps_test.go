@@ -40,25 +40,31 @@ func TestNodeThatPostsInEveryBlockSendsHeartbeats(t *testing.T) {
 	}
 }
 
+// requirePriceOutlastsRestart stops three of four nodes for downBlocks, restarts them in sourceState, and requires their configured price for 25 blocks.
+func requirePriceOutlastsRestart(t *testing.T, downBlocks int, sourceState controller.PriceSourceState) *testNetwork {
+	n := startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, 4, 5_000*workload.Unit))
+	for _, node := range n.nodes {
+		node.SetPrices(map[protocol.MarketID]uint64{0: 4_000})
+	}
+	n.placeLowAsk()
+	n.produceBlocks(50)
+	n.stopNodes(n.nodes[:3]...)
+	n.produceBlocks(downBlocks)
+	for _, node := range n.nodes[:3] {
+		n.connectNode(node, n.Exchange)
+		node.SetPriceSourceState(sourceState)
+	}
+	for range 25 {
+		n.produceBlocks(1)
+		require.Equal(t, 4_000, n.getBondPrice())
+	}
+	return n
+}
+
 // SIGNER-6.
 func TestRestartedNodeReportsNoOtherPriceUntilItsSourceAnswers(t *testing.T) {
 	for _, downBlocks := range []int{0, 50} {
-		n := startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, 4, 5_000*workload.Unit))
-		for _, node := range n.nodes {
-			node.SetPrices(map[protocol.MarketID]uint64{0: 4_000})
-		}
-		n.placeLowAsk()
-		n.produceBlocks(50)
-		n.stopNodes(n.nodes[:3]...)
-		n.produceBlocks(downBlocks)
-		for _, node := range n.nodes[:3] {
-			n.connectNode(node, n.Exchange)
-			node.SetPriceSourceState(controller.PriceSourceUnanswered)
-		}
-		for range 25 {
-			n.produceBlocks(1)
-			require.Equal(t, 4_000, n.getBondPrice())
-		}
+		n := requirePriceOutlastsRestart(t, downBlocks, controller.PriceSourceUnanswered)
 		require.Equal(t, downBlocks > 0, n.getLastState().Signers().IsPriceStale())
 		for _, node := range n.nodes[:3] {
 			node.SetPriceSourceState(controller.PriceSourceSettled)
@@ -71,22 +77,7 @@ func TestRestartedNodeReportsNoOtherPriceUntilItsSourceAnswers(t *testing.T) {
 
 // SIGNER-30: a report that abstains marks no price as configured.
 func TestNodeThatHasAbstainedRemembersItsConfiguredMarkets(t *testing.T) {
-	n := startTestNetwork(t, workload.NewGenesis(2, 1_000*workload.Unit, 4, 5_000*workload.Unit))
-	for _, node := range n.nodes {
-		node.SetPrices(map[protocol.MarketID]uint64{0: 4_000})
-	}
-	n.placeLowAsk()
-	n.produceBlocks(50)
-	n.stopNodes(n.nodes[:3]...)
-	n.produceBlocks(50)
-	for _, node := range n.nodes[:3] {
-		n.connectNode(node, n.Exchange)
-		node.SetPriceSourceState(controller.PriceSourceStarting)
-	}
-	for range 25 {
-		n.produceBlocks(1)
-		require.Equal(t, 4_000, n.getBondPrice())
-	}
+	requirePriceOutlastsRestart(t, 50, controller.PriceSourceStarting)
 }
 
 // SIGNER-2.

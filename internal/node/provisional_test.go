@@ -18,6 +18,17 @@ func forwardRequest(writer http.ResponseWriter, request *http.Request, targetURL
 	httputil.NewSingleHostReverseProxy(require.Value(url.Parse(targetURL))).ServeHTTP(writer, request)
 }
 
+// startNetworkWithEmptiedNode returns a network of 10 blocks, and its second node, which is stopped and has an empty data directory.
+func startNetworkWithEmptiedNode(t *testing.T) (*testNetwork, *testNode) {
+	network := startNetwork(t, 2)
+	network.produceBlocks(10)
+	network.waitForAgreement(network.nodes...)
+	node := network.nodes[1]
+	node.stop()
+	node.config.DataDirectory = t.TempDir()
+	return network, node
+}
+
 // copyPeerBlocks starts n's second node, whose data directory the caller has replaced, without a ledger link. It returns once the node has its peer's head.
 func (n *testNetwork) copyPeerBlocks(ledgerURL string) {
 	node, peerHeight := n.nodes[1], n.nodes[0].getStatus().Height
@@ -72,12 +83,7 @@ func TestSyncingNodeHaltsForTheLossOfBlocksThatItsEndpointHasShown(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := startNetwork(t, 2)
-			network.produceBlocks(10)
-			network.waitForAgreement(network.nodes...)
-			node := network.nodes[1]
-			node.stop()
-			node.config.DataDirectory = t.TempDir()
+			network, node := startNetworkWithEmptiedNode(t)
 			// The endpoint's head is far above or below the peer's, so the node keeps syncing.
 			var infoURL atomic.Pointer[string]
 			var queryCount atomic.Int32
@@ -121,12 +127,7 @@ func TestEmptiedNodeAheadOfItsEndpointBecomesLiveOnceThatHasCaughtUp(t *testing.
 // N6: no header tells whether an operator has decided the loss, and the node may have the only proof.
 func TestSyncingNodeHaltsForTheLossOfBlocksThatOnlyItsPeerHasShown(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t, 2)
-	network.produceBlocks(10)
-	network.waitForAgreement(network.nodes...)
-	node := network.nodes[1]
-	node.stop()
-	node.config.DataDirectory = t.TempDir()
+	network, node := startNetworkWithEmptiedNode(t)
 	network.copyPeerBlocks(network.startLaterEpochProxy(3))
 	network.nodes[0].stop()
 	finalHeight := node.getStatus().FinalHeight

@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/internal/core/event"
 	"github.com/kaldera-market/kaldera/internal/core/replay/replaytest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -41,6 +43,19 @@ func drawBlockV4(network *testNetwork, source *rand.PCG) []ledger.IncludedTransa
 	return transactions
 }
 
+// recordBlockResults writes block's state hash, order events and rejections to digest, and adds their reasons to reasons.
+func recordBlockResults(digest hash.Hash, reasons map[protocol.Reason]bool, block *event.Block) {
+	digest.Write(block.StateHash[:])
+	for _, order := range block.Orders {
+		reasons[order.Reason] = true
+		digest.Write(fmt.Append(nil, order.Sequence, order.Status, order.Reason, order.ReducedQuantity))
+	}
+	for _, rejection := range block.Rejections {
+		reasons[rejection.Reason] = true
+		digest.Write([]byte{byte(rejection.Reason)})
+	}
+}
+
 // Release 5461ec3 computed the hash. The chains fill the book, the limit, the account table, the payout queue and the
 // outstanding batches, and exhaust the budget of failed visits.
 func TestGeneratedVersion4ChainsKeepTheirHashes(t *testing.T) {
@@ -63,15 +78,7 @@ func TestGeneratedVersion4ChainsKeepTheirHashes(t *testing.T) {
 		}
 		for range 40 {
 			block := network.applyUnchecked(drawBlockV4(network, source)...)
-			digest.Write(block.StateHash[:])
-			for _, order := range block.Orders {
-				reasons[order.Reason] = true
-				digest.Write(fmt.Append(nil, order.Sequence, order.Status, order.Reason, order.ReducedQuantity))
-			}
-			for _, rejection := range block.Rejections {
-				reasons[rejection.Reason] = true
-				digest.Write([]byte{byte(rejection.Reason)})
-			}
+			recordBlockResults(digest, reasons, block)
 		}
 		digest.Write(network.chain.State().EncodeSnapshot())
 	}

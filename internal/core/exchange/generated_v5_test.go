@@ -3,7 +3,6 @@ package exchange_test
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -161,15 +160,7 @@ func TestGeneratedVersion5ChainsKeepTheirHashes(t *testing.T) {
 				transactions = append(transactions, generator.newVotes(protocol.Vote{Parameter: protocol.VenueClosed, Value: 1, ActivationHeight: 44})...)
 			}
 			block := generator.applyUnchecked(transactions...)
-			digest.Write(block.StateHash[:])
-			for _, order := range block.Orders {
-				reasons[order.Reason] = true
-				digest.Write(fmt.Append(nil, order.Sequence, order.Status, order.Reason, order.ReducedQuantity))
-			}
-			for _, rejection := range block.Rejections {
-				reasons[rejection.Reason] = true
-				digest.Write([]byte{byte(rejection.Reason)})
-			}
+			recordBlockResults(digest, reasons, block)
 		}
 		digest.Write(generator.chain.State().EncodeSnapshot())
 	}

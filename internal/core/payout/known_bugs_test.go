@@ -47,17 +47,7 @@ func TestExpectedFailureForkDuringAPacedEvictionCostsWithdrawalsOnlyItsDepth(t *
 // Nothing shows that the 26 deposits which fill two reserves are the last. Their 26 slots alone would fit the 50 spare ones.
 func TestExpectedFailureEmptyDepositSlotsDelayNoLaterEviction(t *testing.T) {
 	countRefundBlocks := func(refundCount int) uint64 {
-		h := newHarness()
-		h.bidCount = refundCount
-		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 5_000, 0, 5_000, 5)})
-		waitingCount := 26
-		for range 9 {
-			_, paidCount := h.applyBlock(blockInput{depositCount: waitingCount})
-			waitingCount -= min(waitingCount, ledger.TransfersPerBlockMax-paidCount)
-		}
-		h.bidCount = 0
-		h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, refundCount, 0, refundCount, 5)})
-		blockCount, _ := h.payRefunds()
+		_, blockCount := payEvictionAfterDeposits(26, refundCount)
 		return blockCount
 	}
 	require.Equal(t, 40, countRefundBlocks(20_000-6*26))

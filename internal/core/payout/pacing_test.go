@@ -97,19 +97,26 @@ func TestPacedEvictionCostsASecondOneNoSlot(t *testing.T) {
 	}
 }
 
-// RULES-31: the deposits that fill a probe of five slots may be the only ones.
-func TestFewDepositsDuringAPacedEvictionLeaveFewSlotsEmpty(t *testing.T) {
+// payEvictionAfterDeposits offers depositCount deposits during a paced eviction, and then evicts refundCount bids. It returns the number
+// of deposits that still waited then, and the blocks that the later refunds took.
+func payEvictionAfterDeposits(depositCount, refundCount int) (waitingCount int, blockCount uint64) {
 	h := newHarness()
-	h.bidCount = 19_950
+	h.bidCount = refundCount
 	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 5_000, 0, 5_000, 5)})
-	waitingCount := 6
+	waitingCount = depositCount
 	for range 9 {
 		_, paidCount := h.applyBlock(blockInput{depositCount: waitingCount})
 		waitingCount -= min(waitingCount, ledger.TransfersPerBlockMax-paidCount)
 	}
 	h.bidCount = 0
-	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, 19_950, 0, 19_950, 5)})
-	blockCount, _ := h.payRefunds()
+	h.applyBlock(blockInput{payouts: h.newPayouts(protocol.LimitRefund, refundCount, 0, refundCount, 5)})
+	blockCount, _ = h.payRefunds()
+	return waitingCount, blockCount
+}
+
+// RULES-31: the deposits that fill a probe of five slots may be the only ones.
+func TestFewDepositsDuringAPacedEvictionLeaveFewSlotsEmpty(t *testing.T) {
+	waitingCount, blockCount := payEvictionAfterDeposits(6, 19_950)
 	require.Equal(t, []int{0, 40}, []int{waitingCount, int(blockCount)})
 }
 
