@@ -25,7 +25,7 @@ now shares the remaining case, where it had failed over at once.
 
 **Still open.** A leader that can send, receives nothing from the others, and has a high inbound rate sees exactly what a burst that drops all their packets
 looks like. G7 says to keep it, and L7 to replace it. Only the link's capacity tells the two apart, and a machine does not know that of a bottleneck upstream.
-`known10_inbound_traffic.py --all-packets` shows it. A flood of packets is the same case, and needs a filter upstream.
+`known10_inbound_traffic.py --all-packets` shows it [unless the host is overloaded](../timing-of-expected-failures.md), and `TestExpectedFailureDatagramsDelayNoFailoverFromAnUnreachableLeader` always. A flood of packets is the same case, and needs a filter upstream.
 
 **Failed attempt.** A build that excused a full link for 3 s instead of 20, and 1 s after it instead of 5, replaced that leader in 5.8 s. But a burst of 120 MB
 on 4,000 connections then unseated a healthy leader in 2 of 2 runs, against 0 of 2. Any trader can send that, so the limits stay.

@@ -25,4 +25,4 @@ requests, and would still be one full block late. Only a limit that holds in adv
 of each incompressible block. Three links of 100 Mbit/s carry 113 MB in an interval. So the lag grows whatever the order, coding or schedule, unless the cap is lower in advance,
 and that would take three quarters or more of the capacity from every healthy network.
 
-`known2_partition_under_filler.py --small-blocks` holds the bound that an operator can choose: with 25 signers and 1 MiB, each payout takes 2 blocks.
+`known2_partition_under_filler.py --small-blocks` holds the bound that an operator can choose: with 25 signers and 1 MiB, each payout takes 2 blocks. CI adds `--stepped`, which [counts blocks and bytes](../timing-of-expected-failures.md).

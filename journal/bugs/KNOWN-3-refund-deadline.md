@@ -4,7 +4,7 @@
 - **How it showed:** 19,975 refunds took 42 to 48 blocks with six forks, and 43 or 44 with three of ten signers slow.
 - **Cause:** The refunds fill all 40 blocks, so a block without them cannot be made up.
 - **Fix:** None is possible. In both runs below, every other block had 500 refunds, apart from the last.
-- **Test:** `known3_refund_deadline.py`, with and without `--trigger fork`.
+- **Test:** `known3_refund_deadline.py`, with `--trigger late`, which [counts blocks](../timing-of-expected-failures.md), and with `--trigger fork`.
 
 Blocks are counted from the eviction.
 
