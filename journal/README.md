@@ -148,6 +148,8 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [release-check.md](release-check.md): fuzzing the new decoders, installing, and following the operator's guide
 - [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them
 - [earlier-limits.md](earlier-limits.md): how each fault ended that the known issues of 0.5.0 lacked
+- [fixes-that-caused-bugs.md](fixes-that-caused-bugs.md): each fix since 699c950e that caused a new bug, and that bug's state
+- [timing-of-expected-failures.md](timing-of-expected-failures.md): the scripts of known bugs under load, and those that now count blocks and bytes
 - [old-reproductions.md](old-reproductions.md): the reproductions of earlier bugs whose set-up the redesigns broke, and their verdicts
 - [profiles.md](profiles.md): periods that last equally long at 3 s and at 250 ms
 - [ci-jobs.md](ci-jobs.md): parallel jobs in CI, and tests without the race detector
