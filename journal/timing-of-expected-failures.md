@@ -28,11 +28,14 @@ Each ran beside 40 to 70 busy loops and other scripts on 4 cores, once unless it
 | Case | Required | Result | Change |
 |---|---|---|---|
 | KNOWN-10 `--all-packets` | Fail | It **passed** in one of two runs, with a block after 2.9 s. We suppose that the starved leader's keepalives were late. | Either verdict is accepted. `TestExpectedFailureDatagramsDelayNoFailoverFromAnUnreachableLeader` requires the cause on a simulated clock. |
-| KNOWN-3 with throttled signers | Fail | 41 blocks, so one block from a pass. The throttle depends on the script's own scheduling. | `--trigger late` replaces it. It steps the ledger, and keeps the three signers paused until the block after the eviction. The refunds then need at least 41 blocks. |
+| KNOWN-3 with throttled signers | Fail | 41 blocks, so one block from a pass. The throttle depends on the script's own scheduling. | `--trigger late` replaces it. It steps the ledger, and keeps four signers paused until the block after the eviction. The refunds then need at least 41 blocks. |
 | KNOWN-2 with 4 MiB | Fail | 10 blocks instead of 2 | None: load only adds blocks. |
 | LEDGER-26, and with `--many` | Pass; fail | A lag of 0 blocks; of 12, against a limit of 2 | None |
 | NODE-401 `--signers` | Pass | At most 2.3 s. Two blocks must exceed 4.5 s to fail it. | None |
 | KNOWN-4's reboot | Pass | 15 s of 60, and 65 s of 120 | None |
 | KNOWN-15 `--one-link`, CORE-33, NODE-82 `--moved-ledger` | Pass | Passed | None |
+
+The first version of `--trigger late` paused three signers, and passed in 3 of 11 runs. In the one that we traced, one of them had been suspended before the eviction, so the other seven had the threshold.
+That can happen to the throttled signers too.
 
 The last four rows still have limits in seconds, so a host that stops for long enough can fail them. The remaining cases were not run under load.
