@@ -67,6 +67,11 @@ func EncodeResumeCall(transaction *ledger.Transaction) []byte {
 	return Custody.EncodeCall("resumeBatch", transaction.AppendTo(nil))
 }
 
+// IsResumeCall reports whether input calls resumeBatch.
+func IsResumeCall(input []byte) bool {
+	return bytes.HasPrefix(input, Custody.ABI.Methods["resumeBatch"].ID)
+}
+
 // DecodeBatchCall returns the encoded transaction and the signatures in the input of executeBatch or resumeBatch.
 func DecodeBatchCall(input []byte) (transaction []byte, signatures []ledger.Signature, err error) {
 	method, err := Custody.ABI.MethodById(input)

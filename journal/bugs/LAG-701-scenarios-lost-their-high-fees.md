@@ -18,6 +18,7 @@ The default refuses the competitor's own transactions, so its runs halved their 
 | Default | 16.8 million | Batches stop above about 55 gwei, and 40 of 67 payouts stay unpaid | Not run |
 | Default | 4 million, patched | All are paid, but 12 withdrawals are late | None of 21,025 is paid, and the relays waste 5,190 million gas |
 
+Since [DUST-800](DUST-800-fee-limit-stops-small-batches.md), a relay lowers its gas limit by itself.
 The storm's deadline needs 500 refunds in each block, at about 5.7 million gas. That is 1.3 ether at 223 gwei, so no offer fits the default. A lower gas limit helps only small batches, and burns gas when a batch does not fit.
 The short trace of the test below passes with the default and the halved competitor.
 

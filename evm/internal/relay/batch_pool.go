@@ -15,8 +15,8 @@ import (
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
-// batchGas is the gas limit of each batch and each resumption. A transaction pays only for the gas that it uses, and the
-// contract leaves a batch incomplete only for a caller that offers about half of this.
+// batchGas is the gas limit of each batch and each resumption, until the endpoint's fee limit requires a lower one. A transaction
+// pays only for the gas that it uses, and the contract leaves a batch incomplete only for a caller that offers about half of this.
 const batchGas = params.MaxTxGas
 
 // callID names one call that custody needs: the executeBatch or a resumeBatch of the batch with that id.

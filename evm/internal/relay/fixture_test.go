@@ -44,6 +44,8 @@ type fixture struct {
 	pending []*types.Transaction
 	// sendErr, unless nil, is the endpoint's answer to each transaction.
 	sendErr error
+	// feeMax, unless 0, is the endpoint's --rpc.txfeecap in wei.
+	feeMax float64
 }
 
 // endpoint is geth with the fixture's mempool.
@@ -95,6 +97,9 @@ func getSender(transaction *types.Transaction) common.Address {
 func (e endpoint) SendTransaction(_ context.Context, transaction *types.Transaction) error {
 	if e.sendErr != nil {
 		return e.sendErr
+	}
+	if e.feeMax > 0 && float64(transaction.Gas())*float64(wallet.GetFees(transaction).Cap) > e.feeMax {
+		return errors.New("tx fee exceeds the configured cap")
 	}
 	if slices.Contains(e.pending, transaction) {
 		return errors.New("already known")

@@ -25,3 +25,17 @@ func TestExpectedFailureFullBatchTakesOneBlockAfterGasIsRepriced(t *testing.T) {
 		require.ExpectedFailure(t, "EVM-403", newFixture(t, enableAmsterdam).countBlocksOfFullBatch() > 1)
 	})
 }
+
+func TestExpectedFailureBatchJustWithinTheFeeLimitIsPaid(t *testing.T) {
+	const payoutCount, gasLimit = 110, 4_400_000 // 0.98 ether at 223 gwei.
+	f := newFeeLimitFixture(t, 223)
+	batch := f.sealPayouts(payoutCount)
+	f.expectCode(0, batch.Sign(), ledger.SubmitAccepted)
+	f.runAtBaseFee(4)
+	isPaid := f.LoadBalance(evmtest.StableCoin, evmtest.DeriveAddress("recipient", 0)) > 0
+	if !isPaid {
+		f.MineTransactions(require.Value(f.Wallets[1].SignCall(t.Context(), &f.Custody.Custody, gasLimit, batch.EncodeCall())))
+		f.expectPaid(payoutCount-1, 1)
+	}
+	require.ExpectedFailure(t, "DUST-800", !isPaid)
+}

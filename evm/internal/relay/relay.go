@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/time/rate"
@@ -37,6 +38,7 @@ const (
 type Endpoint interface {
 	wallet.Endpoint
 	contracts.Caller
+	CallContract(ctx context.Context, call ethereum.CallMsg, number *big.Int) ([]byte, error)
 	HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error)
 	NonceAtHash(ctx context.Context, account common.Address, blockHash common.Hash) (uint64, error)
 }
@@ -76,12 +78,14 @@ func New(chain *store.Store, endpoint Endpoint, options Options) *Relay {
 	deployed := chain.Deployment
 	batchWallet := wallet.New(endpoint, deployed.ChainNumber, options.BatchKey, options.Fees)
 	batchWallet.Fees.Tip, batchWallet.TipFactor = min(batchTipFactor*options.Fees.Tip, options.Fees.Cap), batchTipFactor
-	return &Relay{
+	relay := &Relay{
 		store: chain, endpoint: endpoint, chainID: deployed.GetChainID(), custody: deployed.Custody, owner: options.Owner,
 		batchChange: wait.NewSignal(), bundleWallet: wallet.New(endpoint, deployed.ChainNumber, options.BundleKey, options.Fees),
 		sender:  batchSender{wallet: batchWallet, sentCalls: map[callID]sentCall{}, waits: map[callID]carrierWait{}},
 		bundles: newBundlePool(), batches: newBatchPool(),
 	}
+	batchWallet.CanExecute = relay.canExecuteCall
+	return relay
 }
 
 // readPools calls read with the pools locked and pruned for view.

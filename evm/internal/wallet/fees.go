@@ -95,10 +95,24 @@ func (w *Wallet) UpdateFees(ctx context.Context, blockCount uint64) error {
 	for nonce := max(nextNonce, w.nextNonce-min(w.nextNonce, 2*unfinalizedCountMax)); nonce < w.nextNonce && err == nil; nonce++ {
 		var kept *sentTransaction
 		if kept, err = w.restoreTransaction(nonce); err == nil && kept.number+blockCount <= w.market.number {
-			_, err = w.replaceTransaction(ctx, kept, kept.Transaction)
+			err = w.raiseFees(ctx, kept, nonce == nextNonce)
 		}
 	}
 	return err
+}
+
+// raiseFees replaces kept, and repeats that after each refusal that shows a limit. isNext is set if no own transaction precedes kept.
+func (w *Wallet) raiseFees(ctx context.Context, kept *sentTransaction, isNext bool) error {
+	for range adaptationsMax {
+		model, limits := kept.Transaction, w.limits
+		if isNext {
+			model = w.fitFeeLimit(ctx, model)
+		}
+		if _, err := w.replaceTransaction(ctx, kept, model); err != nil || w.limits == limits {
+			return err
+		}
+	}
+	return nil
 }
 
 // CancelCall replaces the transaction with nonce by one without an effect. It does nothing if the cap forbids that.
@@ -107,7 +121,11 @@ func (w *Wallet) CancelCall(ctx context.Context, nonce uint64) (isReplaced bool,
 	if err != nil {
 		return false, err
 	}
-	return w.replaceTransaction(ctx, kept, types.NewTx(&types.DynamicFeeTx{To: &w.Address, Gas: params.TxGas}))
+	return w.replaceTransaction(ctx, kept, w.newEmptyCall())
+}
+
+func (w *Wallet) newEmptyCall() *types.Transaction {
+	return types.NewTx(&types.DynamicFeeTx{To: &w.Address, Gas: params.TxGas})
 }
 
 // replaceTransaction gives the nonce of kept to the call of model.
@@ -128,7 +146,7 @@ func (w *Wallet) replaceTransaction(ctx context.Context, kept *sentTransaction, 
 	// balance, the mempool still has the old transaction, so the fees must not rise.
 	if refusal := w.sendTransaction(ctx, replacement.Transaction); refusal != nil && !IsUnderpricedReplacement(refusal) {
 		if isAdapted, err := w.adaptLimits(ctx, replacement.Transaction, refusal); isAdapted || err != nil {
-			return false, err // The next block's replacement respects the limit.
+			return false, err // The next replacement respects the limit.
 		}
 		return false, refusal
 	}

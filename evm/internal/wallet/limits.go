@@ -44,6 +44,27 @@ func (w *Wallet) getPriceMax(gasLimit uint64) uint64 {
 	return uint64(math.Min(float64(w.Fees.Cap), w.limits.feeMax/float64(gasLimit)))
 }
 
+// fitFeeLimit returns call, or a model of its replacement if the endpoint's fee limit keeps it below the market's price.
+func (w *Wallet) fitFeeLimit(ctx context.Context, call *types.Transaction) *types.Transaction {
+	price := w.market.baseFee + max(w.Fees.Tip, w.limits.tipMin, w.market.marginalTip)
+	// Each gas limit leaves room for one replacement above feeCap.
+	computeGasLimit := func(feeCap uint64) uint64 { return uint64(w.limits.feeMax / float64(feeCap*raisePercent/100)) }
+	if w.CanExecute == nil || w.limits.feeMax == 0 || price <= GetFees(call).Cap || price > w.Fees.Cap || computeGasLimit(price) >= call.Gas() {
+		return call
+	}
+	// The first gas limit covers a rise of the price, and the second a larger call.
+	for _, gasLimit := range []uint64{computeGasLimit(min(baseFeeFactor*price, w.Fees.Cap)), computeGasLimit(price)} {
+		if w.CanExecute(ctx, call.Data(), gasLimit) {
+			return types.NewTx(&types.DynamicFeeTx{To: call.To(), Gas: gasLimit, Data: call.Data()})
+		}
+	}
+	// No block reverts a call below the market's price, so it would hold back a later one that it needs first.
+	if call.Nonce()+1 < w.nextNonce && !w.CanExecute(ctx, call.Data(), call.Gas()) {
+		return w.newEmptyCall()
+	}
+	return call
+}
+
 // adaptLimits reports whether refusal has shown a limit of the endpoint.
 func (w *Wallet) adaptLimits(ctx context.Context, refused *types.Transaction, refusal error) (isAdapted bool, err error) {
 	switch fees := GetFees(refused); {

@@ -39,6 +39,9 @@ type Wallet struct {
 	Fees    Fees
 	// TipFactor, unless 0, multiplies the tip with which the wallet outbids a congested block.
 	TipFactor uint64
+	// CanExecute, unless nil, reports whether a call with input achieves its effect after the latest block, within gasLimit. It lets
+	// the wallet lower a gas limit for which the endpoint's fee limit excludes the market's price.
+	CanExecute func(ctx context.Context, input []byte, gasLimit uint64) bool
 
 	endpoint  Endpoint
 	key       *ecdsa.PrivateKey

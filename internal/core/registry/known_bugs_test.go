@@ -40,3 +40,14 @@ func TestExpectedFailureSignersThatDelayEveryBatchAreSuspended(t *testing.T) {
 	require.Equal(t, true, countBlocksUntilSuspension(5) < blockCount)
 	require.ExpectedFailure(t, "CORE-402", countBlocksUntilSuspension(3) == blockCount)
 }
+
+func TestExpectedFailureVoidedBallotIsListedAfterASnapshot(t *testing.T) {
+	n := newNetwork(t, 4)
+	n.newApproval(n.addCandidate(testBond, 2), testBond)
+	n.advanceBlocks(1)
+	n.addCandidate(testBond, 3).isDown = true
+	n.advanceBlocks(1)
+	require.Equal(t, 2, len(n.ListProposals()[0].VoidedVoters))
+	n.restoreSnapshot()
+	require.ExpectedFailure(t, "CORE-801", len(n.ListProposals()) == 0)
+}
