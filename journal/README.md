@@ -205,3 +205,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-client-cases.md](review-client-cases.md): an independent test of the table of client cases, the changed promise checks, and stall reports after a restart
 - [review-last-fill.md](review-last-fill.md): an independent test of an amendment's last fill, which is reverted, and of the filter by trade key
 - [review-pruned-no-ops-and-pacing.md](review-pruned-no-ops-and-pacing.md): an independent test of no-ops in pruned blocks, starved replicas with the minimum window, and the limit after forks
+- [review-late-dust.md](review-late-dust.md): an independent test of late dust with 400,000 queued refunds, empty logs and the default fee limit

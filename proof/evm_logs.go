@@ -83,6 +83,12 @@ func (v *Verifier) fetchLogs(ctx context.Context, endpoint *evmrpc.Client, heigh
 		}
 		loaded.logs = append(loaded.logs, logs...)
 	}
+	// Every valid proof names heights with logs, so only a false one or a faulty endpoint causes these requests.
+	for number := firstNumber; len(loaded.logs) == 0 && number <= lastNumber; number++ {
+		if err := endpoint.CheckLogsServed(ctx, number); err != nil {
+			return nil, err
+		}
+	}
 	for _, entry := range loaded.logs {
 		// The words are the signers' bitmap, the offset of the transaction, and its length.
 		if words, isMatch := decodeWords(entry, topicBatchAccepted, 0); isMatch && words[2] <= uint64(len(entry.Data)-len(words)*wordBytes) {

@@ -46,6 +46,8 @@ type evmVectorFile struct {
 	Cases           []receiptVector `json:"cases"`
 	// logLag is the number of blocks by which the backend for eth_getLogs is below FinalizedNumber.
 	logLag evmrpc.Quantity
+	// omitsLogs makes that backend answer with an empty list, and needsAddress refuses a request for the logs of all contracts.
+	omitsLogs, needsAddress bool
 }
 
 // logVector has the form of JSON-RPC.
@@ -190,26 +192,40 @@ func (f *evmVectorFile) openVerifier(t testing.TB, chainNumber evmrpc.Quantity) 
 			Method string
 			Params []json.RawMessage
 		}
-		require.NoError(t, json.NewDecoder(request.Body).Decode(&call))
+		// A method of t panics during a fuzz target, so an error reaches the test only through the response.
+		if err := json.NewDecoder(request.Body).Decode(&call); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+			return
+		}
 		var result any = chainNumber
+		field := "result"
 		switch call.Method {
 		case "eth_getBlockByNumber":
 			var number evmrpc.Quantity
 			if json.Unmarshal(call.Params[0], &number) != nil {
 				number = f.FinalizedNumber
 			}
-			result = evmrpc.Header{Number: number, Hash: evmrpc.Hash{byte(number)}, Timestamp: 2 * number}
-		case "eth_getLogs":
-			var filter struct{ BlockHash evmrpc.Hash }
-			require.NoError(t, json.Unmarshal(call.Params[0], &filter))
-			number := evmrpc.Quantity(filter.BlockHash[0])
-			if number > f.FinalizedNumber-f.logLag {
-				require.NoError(t, json.NewEncoder(writer).Encode(map[string]any{"error": evmrpc.Error{Message: "unknown block"}}))
-				return
+			bloom := evmrpc.Data{0}
+			if slices.ContainsFunc(f.Logs, func(entry logVector) bool { return entry.BlockNumber == number }) {
+				bloom[0] = 1
 			}
-			result = slices.DeleteFunc(slices.Clone(f.Logs), func(entry logVector) bool { return entry.BlockNumber != number })
+			result = map[string]any{"number": number, "hash": evmrpc.Hash{byte(number)}, "timestamp": 2 * number, "logsBloom": bloom}
+		case "eth_getLogs":
+			var filter struct {
+				BlockHash evmrpc.Hash
+				Address   evmrpc.Data
+			}
+			err := json.Unmarshal(call.Params[0], &filter)
+			number := evmrpc.Quantity(filter.BlockHash[0])
+			if err != nil || number > f.FinalizedNumber-f.logLag || (f.needsAddress && filter.Address == nil) {
+				field, result = "error", evmrpc.Error{Message: "unknown block"}
+				break
+			}
+			result = slices.DeleteFunc(slices.Clone(f.Logs), func(entry logVector) bool {
+				return entry.BlockNumber != number || f.omitsLogs || (filter.Address != nil && !slices.Equal(filter.Address, entry.Address))
+			})
 		}
-		require.NoError(t, json.NewEncoder(writer).Encode(map[string]any{"result": result}))
+		_ = json.NewEncoder(writer).Encode(map[string]any{field: result})
 	}))
 	t.Cleanup(server.Close)
 	return require.Value(OpenNetwork(f.NetworkID, f.Descriptor)).WithEVMEndpoint(require.Value(evmrpc.New(server.URL, nil)))
@@ -235,6 +251,9 @@ func FuzzVerifyEVMReceipt(f *testing.F) {
 		}
 		// The queried withdrawal was accepted, and no finalized log pays it.
 		result, err := verifier.VerifyReceipt(query, &receipt)
+		if errors.Is(err, ErrUnavailable) && !errors.Is(err, evmrpc.ErrNotFinalized) {
+			t.Errorf("the test's endpoint has failed: %v", err)
+		}
 		if err == nil && (result.Payment != nil || result.Conflict != nil || (result.Outcome != nil && len(result.Outcome.Failures) > 0)) {
 			t.Errorf("the receipt proves %+v", result)
 		}
@@ -268,6 +287,26 @@ func TestLaggingBackendMakesAProofUnavailableAndNotInvalid(t *testing.T) {
 	require.Equal(t, []bool{true, false}, []bool{errors.Is(err, ErrUnavailable), errors.Is(err, ErrInvalid)})
 	vectors.logLag = 0
 	require.Value(verifier.VerifyCheckpoint(checkpoint, certificate))
+}
+
+// DUST-801
+func TestEmptyLogsThatContradictTheBloomFilterMakeAProofUnavailable(t *testing.T) {
+	s, vectors := newEVMScript(t), buildEVMVectors(t)
+	verifier, checkpoint, certificate := vectors.openVerifier(t, 1337), protocol.Checkpoint{Height: 3}, &api.Certificate{EVM: s.getCertificate()}
+	vectors.omitsLogs = true
+	_, err := verifier.VerifyCheckpoint(checkpoint, certificate)
+	require.Equal(t, []bool{true, false}, []bool{errors.Is(err, ErrUnavailable), errors.Is(err, ErrInvalid)})
+	vectors.omitsLogs = false
+	require.Value(verifier.VerifyCheckpoint(checkpoint, certificate))
+
+	// A false certificate stays invalid in a height without logs, and in one with only another contract's.
+	vectors.Logs = append(vectors.Logs, logVector{evmrpc.Log{BlockNumber: 2 * requestHeight}, make(evmrpc.Data, len(ledger.Address{}))})
+	for _, vectors.needsAddress = range []bool{false, true} {
+		for _, certificate.EVM.Height = range []uint64{requestHeight, requestHeight + 1} {
+			_, err = vectors.openVerifier(t, 1337).VerifyCheckpoint(checkpoint, certificate)
+			require.Equal(t, true, errors.Is(err, ErrInvalid))
+		}
+	}
 }
 
 func TestNoHeadVerifiesOnAnEVMChain(t *testing.T) {

@@ -2,6 +2,7 @@ package evmrpc
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"time"
 
@@ -47,4 +48,18 @@ func (c *Client) ListBlockLogs(ctx context.Context, contract ledger.Address, num
 		return nil, err
 	}
 	return c.requestLogs(ctx, Data(contract[:]), topics, map[string]any{"blockHash": header.Hash})
+}
+
+// CheckLogsServed returns an error if the endpoint lists no log at all for the canonical block with number, whose bloom filter has
+// some. It cannot tell that of an endpoint that refuses to list the logs of all contracts.
+func (c *Client) CheckLogsServed(ctx context.Context, number uint64) error {
+	header, err := getOptional[bloomHeader](ctx, c, "block", "eth_getBlockByNumber", Quantity(number), false)
+	if err != nil || header.hasNoLogs() {
+		return err
+	}
+	var logs []struct{}
+	if c.Call(ctx, &logs, "eth_getLogs", map[string]any{"blockHash": header.Hash}) == nil && len(logs) == 0 {
+		return fmt.Errorf("the logs in the bloom filter of block %d are %w", number, ErrNotFound)
+	}
+	return nil
 }

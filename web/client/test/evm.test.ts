@@ -31,17 +31,24 @@ function createVerifier({
   finalizedNumber = vectors.finalized_number,
   chainIds = ["0x539"],
   logsHeadNumber = Infinity,
+  omitsLogs = false,
+  hasForeignLogs = false,
+  needsAddress = false,
 }): EvmVerifier {
   const request = async ({ method, params: [argument] }: { method: string; params: never[] }): Promise<unknown> => {
     if (method === "eth_chainId") return chainIds.length > 1 ? chainIds.shift() : chainIds[0];
     if (method === "eth_blockNumber") return finalizedNumber;
+    const logs: EvmLog[] = vectors.logs;
     if (method === "eth_getBlockByNumber") {
-      return { number: argument === "finalized" ? finalizedNumber : argument, hash: argument };
+      const logsBloom = hasForeignLogs || logs.some(({ blockNumber }) => +blockNumber === +argument) ? "0x01" : "0x00";
+      return { number: argument === "finalized" ? finalizedNumber : argument, hash: argument, logsBloom };
     }
     // The hash of a block is its number here. The backend for logs may lag.
-    const { blockHash, fromBlock = blockHash, toBlock = blockHash } = argument as Record<string, string>;
+    const { address, blockHash, fromBlock = blockHash, toBlock = blockHash } = argument as Record<string, string>;
     if (+blockHash > logsHeadNumber) throw new Error("unknown block");
-    const logs: EvmLog[] = vectors.logs;
+    if (!address && needsAddress) throw new Error("address is missing");
+    if (omitsLogs) return [];
+    if (!address && hasForeignLogs) return [{ address: formatEvmAddress(new Uint8Array(20)), topics: [] }];
     return logs.filter(
       ({ blockNumber }) => +fromBlock <= +blockNumber && +blockNumber <= Math.min(+toBlock, logsHeadNumber),
     );
@@ -80,6 +87,17 @@ test.each(cases)("EVM receipt: $name", async (receiptCase) => {
 test.each([{ finalizedNumber: "0x9" }, { chainIds: ["0x1"] }, { chainIds: ["0x539", "0x1"] }, { logsHeadNumber: 0 }])(
   "a payment is unproved, and no node's fault, with the endpoint %j",
   (options) => expect(verifyCase(cases[0], options)).rejects.toThrow(EvmUnavailable),
+);
+
+test("DUST-801: empty logs that contradict the bloom filter are no node's fault", () =>
+  expect(verifyCase(cases[0], { omitsLogs: true })).rejects.toThrow(EvmUnavailable));
+
+test.each([{}, { hasForeignLogs: true }, { hasForeignLogs: true, needsAddress: true }])(
+  "a certificate for a height without custody's logs is invalid with the endpoint %j",
+  (options) => {
+    const claim = { batch: { batch_id: cases[0].id, height: 2 }, height: 2 };
+    return expect(createVerifier(options).verifyPayment(cases[0].id, claim)).rejects.toThrow(InvalidProof);
+  },
 );
 
 test("addresses and calls have the encoding of viem", () => {

@@ -43,6 +43,7 @@ export interface EvmBlock<Transaction = string> {
   number: string;
   hash: string;
   timestamp: string;
+  logsBloom?: string;
   transactions: Transaction[];
 }
 

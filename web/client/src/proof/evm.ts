@@ -143,10 +143,12 @@ export class EvmVerifier {
       throw new EvmUnavailable(`the EVM endpoint has not finalized height ${height}`);
     }
     const logs: EvmLog[] = [];
+    const hashesWithLogs: string[] = [];
     let timestampMs = 0;
     for (let number = lastNumber - evm.blocksPerHeight + 1; number <= lastNumber; number++) {
       // A backend that lags behind the others truncates a range of numbers silently, but refuses an unknown hash.
-      const { hash: blockHash, timestamp } = await this.endpoint.getBlock(number);
+      const { hash: blockHash, timestamp, logsBloom = "" } = await this.endpoint.getBlock(number);
+      if (/[1-9a-f]/i.test(logsBloom)) hashesWithLogs.push(blockHash);
       const topics = [[BATCH_ACCEPTED, TRANSFERS_PROCESSED, PAYMENT_REFUSED, PAYMENT_CLAIMED]];
       const blockLogs = await this.endpoint.call<EvmLog[] | null>("eth_getLogs", {
         address: custodyAddress,
@@ -156,6 +158,11 @@ export class EvmVerifier {
       if (!blockLogs) throw new EvmUnavailable(`the EVM endpoint has no logs of block ${number}`);
       logs.push(...blockLogs);
       timestampMs = 1000 * Number(timestamp);
+    }
+    // A backend that lists no log at all contradicts the bloom filter. One that refuses this request shows nothing.
+    for (const blockHash of logs.length === 0 ? hashesWithLogs : []) {
+      const allLogs = await this.endpoint.call<EvmLog[] | null>("eth_getLogs", { blockHash }).catch(() => null);
+      if (allLogs?.length === 0) throw new EvmUnavailable(`the EVM endpoint omits the logs of block ${blockHash}`);
     }
     return { header: { height, timestampMs }, logs };
   }
