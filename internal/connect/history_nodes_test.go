@@ -1,14 +1,17 @@
 package connect
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
 	"github.com/kaldera-market/kaldera/internal/dev/devnet/devnettest"
 	"github.com/kaldera-market/kaldera/internal/dev/workload"
@@ -116,4 +119,23 @@ func TestConnectorWithoutANetworkIDReadsNothingOfAnotherNetwork(t *testing.T) {
 	f.Nodes()[0].Kill()
 	_, err := f.connector.nodes.GetBalances(t.Context(), f.owner.Address())
 	require.Equal(t, true, errors.Is(err, client.ErrUnavailable))
+}
+
+// CLIENT-803
+func TestTickerIsNotReadFromAnIncompleteHistory(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "4")
+	f.takeOrder(protocol.Buy, "1", "4")
+	f.stopConnector()
+	var hasAnswered atomic.Bool
+	nodeURL := f.startProxy(f.Nodes()[0].URL, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if request.URL.Path != "/v1/tickers" || hasAnswered.Swap(true) {
+			node.ServeHTTP(writer, request)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(api.Page[api.Ticker]{Items: []api.Ticker{{Market: testMarket}}, History: &api.Coverage{}})
+	})
+	f.connector = require.Value(Open(t.Context(), newNodeClients(nodeURL)[0], f.options))
+	f.server = httptest.NewServer(f.connector)
+	require.Equal(t, "4.000", f.call("GET ticker/price?symbol=KALCOIN").selectFields("price"))
 }
