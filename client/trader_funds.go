@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -35,16 +36,31 @@ func (e *InsufficientFundsError) Error() string {
 		protocol.FormatAmount(e.Available, e.Asset.Decimals), location)
 }
 
+var orderMemoPattern = regexp.MustCompile(`(?i)^\s*(buy|sell)\s`)
+
 // Deposit moves coins from the ledger to the exchange. memo is empty or a deposit memo, such as
 // "buy 100 KAL @ 0.25". While payouts stall or the price is stale, it returns ErrSettlementStalled.
 func (t *Trader) Deposit(ctx context.Context, funds Funds, memo string) (_ *api.TransactionLookup, err error) {
-	ctx, registration := t.sender.registerCall(ctx, func() []protocol.Operation { return []protocol.Operation{t.sender.decodeMemo(funds.Asset, memo)} })
+	ctx, registration := t.sender.registerCall(ctx, func() []protocol.Operation {
+		operation := t.sender.decodeMemo(funds.Asset, memo)
+		if operation == nil && orderMemoPattern.MatchString(memo) { // Its market may be unknown yet. See findKnownMarket.
+			operation = protocol.PlaceOrder{Market: protocol.AllMarkets}
+		}
+		return []protocol.Operation{operation}
+	})
 	defer registration.finish(&err)
 	coin, amount, err := t.parseCoins(ctx, funds)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := t.parseDepositMemo(coin, memo); err != nil {
+	_, err = t.parseDepositMemo(coin, memo)
+	if err != nil && orderMemoPattern.MatchString(memo) { // Its market may have been listed since.
+		if err := t.sender.refreshCatalog(ctx, t.getRetryingClient()); err != nil {
+			return nil, fmt.Errorf("look up the market of memo %.80q: %w", memo, err)
+		}
+		_, err = t.parseDepositMemo(coin, memo)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return t.transferCoins(ctx, coin, ledger.Transfer{To: t.network.CustodyAddress, Amount: amount, Memo: memo}, sendOptions{registration: registration})

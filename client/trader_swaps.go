@@ -77,6 +77,11 @@ func (t *Trader) buildSwap(ctx context.Context, swap Swap) (operation protocol.S
 	if quote.Reason != nil {
 		return operation, fmt.Errorf("%w (%s): %s", ErrNoSwapRoute, quote.Reason.Code, quote.Reason.Explanation)
 	}
+	for _, leg := range quote.Legs { // The route may lead through a token that was listed since.
+		if _, err := t.FindMarket(ctx, leg.Market); err != nil {
+			return operation, fmt.Errorf("node returned an invalid route: %w", err)
+		}
+	}
 	if operation.Markets, err = parseRoute(t.Catalog(), quote, from, to, swap.Via); err != nil {
 		return operation, err
 	}

@@ -255,11 +255,15 @@ export class SigningClient extends AccountClient {
   ): Promise<Submission> {
     const deposit: PendingDeposit = {};
     if (memo) this.#memoDeposits = [...this.#memoDeposits.filter(isDepositOpen), deposit];
-    const signing = this.submitTransaction(async ({ catalog, custodyAddress }) => {
+    const signing = this.submitTransaction(async ({ catalog, custodyAddress, loadListings }) => {
       this.requireOwnKey();
       const asset = catalog.getAsset(code);
       const transfer = buildDeposit(custodyAddress, asset, amount, memo ?? undefined);
       deposit.market = findMemoMarket(catalog, asset.symbol, memo ?? "");
+      if (deposit.market === ALL_MARKETS) {
+        await this.retryDeclinedRead(loadListings);
+        deposit.market = findMemoMarket(catalog, asset.symbol, memo ?? "");
+      }
       await this.checkDeposit(params);
       return { operations: [transfer] };
     });

@@ -224,12 +224,16 @@ export class TradingClient extends SigningClient {
       throw new BadRequest("minimum conflicts with slippageBasisPoints");
     }
     return this.#executeOperation(
-      async ({ catalog }) => {
+      async ({ catalog, loadListings }) => {
         const [from, to] = await Promise.all([this.loadAssetRules(fromCode), this.loadAssetRules(toCode)]);
         parseAmount(amount, from.decimals);
         await this.#requireRules(SWAP_RULES_VERSION, "createSwap");
         const query = { from: from.symbol, to: to.symbol, amount, via: options.via, address: this.address };
         const quote = await this.retryDeclinedRead(() => this.api.getSwapQuote(query));
+        // The route may lead through a token that was listed since.
+        const isKnown = ({ market }: { market: string }): boolean =>
+          catalog.markets.some(({ symbol }) => symbol === market);
+        if (!quote.reason && !quote.legs.every(isKnown)) await loadListings();
         return buildSwap(catalog, { ...options, from, to, amount }, quote);
       },
       ({ swap }, { inclusion }) => inclusion && swap && { ...inclusion, ...swap },

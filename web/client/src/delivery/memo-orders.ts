@@ -16,10 +16,12 @@ export interface PendingDeposit {
   isUnsent?: boolean;
 }
 
-/** Returns the market of the order in the memo of a deposit of coinSymbol, if it has one. */
+/** Returns the market of the order in the memo of a deposit of coinSymbol, if it has one. It is ALL_MARKETS if catalog lacks it. */
 export function findMemoMarket(catalog: Catalog, coinSymbol: string, memo: string): number | undefined {
   const token = ORDER_TOKEN_PATTERN.exec(memo)?.[1]?.toUpperCase();
-  return token ? catalog.markets.find(({ symbol }) => symbol === `${token}/${coinSymbol}`)?.id : undefined;
+  return token
+    ? (catalog.markets.find(({ symbol }) => symbol === `${token}/${coinSymbol}`)?.id ?? ALL_MARKETS)
+    : undefined;
 }
 
 /** Reports whether a later call can still execute before deposit. */
