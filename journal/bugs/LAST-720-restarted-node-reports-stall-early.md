@@ -1,4 +1,4 @@
-# LAST-720: a restarted node reports a stall too early
+# LAST-720: a restarted node reported a stall too early
 
 **Found by:** A model that tested the fix of [TABLE-700](TABLE-700-restored-node-hides-a-stall.md), which caused it. No release has it.
 
@@ -6,4 +6,4 @@
 
 **Cause:** The node starts from the count of missed blocks in the state, which does not show how many of them forks have excused.
 
-**State:** See [TABLE-700](TABLE-700-restored-node-hides-a-stall.md).
+**Fix and tests:** Those of [TABLE-700](TABLE-700-restored-node-hides-a-stall.md).
