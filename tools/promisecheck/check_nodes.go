@@ -109,9 +109,8 @@ func formatOutcome(lookup *api.TransactionLookup) string {
 }
 
 // nodeLocalFields matches what may differ at one block: a node that rolled back to it knows a higher
-// final height, one that stays at it becomes stale, and each measures its own delay in receiving blocks.
-var nodeLocalFields = regexp.MustCompile(`"final":\w+(?:,"stale":true)?|"final_height":\d+|"summary":"(?:[^"\\]|\\.)*"|` +
-	`,"delivery_late":true|,"detail":"block delivery to this node takes [0-9.]+ s"|; block delivery to this node takes [0-9.]+ s`)
+// final height, and one that stays at it becomes stale.
+var nodeLocalFields = regexp.MustCompile(`"final":\w+(?:,"stale":true)?|"final_height":\d+|"summary":"(?:[^"\\]|\\.)*"`)
 
 // checkEqualResponses requires equal responses for one path and block, unless a node flags its history as incomplete.
 func (c *checker) checkEqualResponses(r *result) {
