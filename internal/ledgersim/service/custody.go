@@ -39,7 +39,8 @@ func (r *replica) loadCustodyAt(height uint64) (*ledger.Account, error) {
 //
 // Unless Config.Witness names the account, the priority accounts are considered in the order of their first explicit authorities,
 // which no transaction can change. Each takes the role only if replacesCustody allows it, so a former custody cannot return.
-// While the last of them has finished closing, its next claimant acts as custody.
+// While the last of them has finished closing, its next claimant acts as custody if its handover precedes the upgrade from 699c950e.
+// That release launched a successor during the closing notice. Later ones refuse to, so a later claimant may hold a leaked key.
 func (r *replica) loadSuccessionAt(height uint64) (_ *ledger.Account, claimants []custodyCandidate, _ error) {
 	var candidates []custodyCandidate
 	addresses := r.listCustodyCandidates()
@@ -83,6 +84,11 @@ func (r *replica) loadSuccessionAt(height uint64) (_ *ledger.Account, claimants 
 	// This comes last, so that an older claimant cannot keep the role from a successor that was handed over after the closing.
 	for nextClaimantIndex < len(claimants) {
 		next := claimants[nextClaimantIndex]
+		if legacyBlockCount, err := r.directory.Chain.LoadLegacyBlockCount(); err != nil {
+			return nil, nil, err
+		} else if next.handoverHeight >= legacyBlockCount {
+			break
+		}
 		if hasFinished, err := r.hasFinishedClosing(&custody.Account, next.handoverHeight); err != nil {
 			return nil, nil, err
 		} else if !hasFinished {

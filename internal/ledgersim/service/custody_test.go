@@ -1,11 +1,17 @@
 package service_test
 
 import (
+	"errors"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kaldera-market/kaldera/internal/ledgersim"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
@@ -132,6 +138,49 @@ func TestExchangeThatRefusesTransfersKeepsTheCustodyRoleWhileItPays(t *testing.T
 	}
 }
 
+// simulateUpgrade restarts the replica on its chain as release 0.5.0 stores it, without the record of LoadLegacyBlockCount.
+func (l *signedLedger) simulateUpgrade() {
+	const prefixLegacyBlockCount = 0x11
+	_ = l.stop() // Run reports the Close.
+	database := require.Value(pebble.Open(filepath.Join(l.directory, datadir.ChainDirectoryName), &pebble.Options{}))
+	require.NoError(l.t, errors.Join(database.Delete([]byte{prefixLegacyBlockCount}, pebble.Sync), database.Close()))
+	l.startProducer()
+	time.Sleep(resumeDuration + time.Millisecond)
+}
+
+// closeCustody makes the first custody account refuse transfers.
+func (l *signedLedger) closeCustody() {
+	authority := ledgertest.NewAuthority(2, l.keys...)
+	for index := range authority.Keys {
+		authority.Keys[index].Owner = authority.Keys[index].Key.Address()
+	}
+	authority.RefusesTransfers = true
+	l.executeTransactions(l.signAsAccount(l.keys[0].Address(), []ledger.Operation{{Authority: authority}}, l.keys...))
+}
+
+// ROLE-800. With the role, a leaked spare key could confirm an old backup, or block a resume.
+func TestClaimantFromAfterTheUpgradeGetsNoRoleByALaterClosing(t *testing.T) {
+	for name, isUpgraded := range map[string]bool{"new chain": false, "upgraded chain": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				l := startSignedLedger(t)
+				l.shortenSuccessionDelay()
+				if isUpgraded {
+					l.simulateUpgrade()
+				}
+				l.handOverSpare()
+				l.closeCustody()
+				payout := ledgertest.NewTransfers(1, servicetest.Recipient, ledgertest.InitialBalance)
+				l.executeTransactions(l.signAsAccount(l.keys[0].Address(), payout, l.keys...))
+				closed := l.fetchAccount(l.keys[0].Address())
+				require.Equal(t, true, ledgersim.YieldsCustodyRole(&closed))
+				time.Sleep(3 * successionDelayBlocks * l.config.BlockInterval)
+				l.expectWitnessKeys(l.keys...)
+			})
+		})
+	}
+}
+
 // OPS-800: release 0.5.0 launched an exchange on the spare address during the first one's closing notice.
 func TestClaimantTakesTheCustodyRoleOnceItsPredecessorHasFinishedClosing(t *testing.T) {
 	for name, remainingBalance := range map[string]uint64{"empty": 0, "with coins": 2} {
@@ -149,13 +198,9 @@ func TestClaimantTakesTheCustodyRoleOnceItsPredecessorHasFinishedClosing(t *test
 					l.executeTransactions(l.signAsAccount(closing, ledgertest.NewTransfers(1, servicetest.Recipient, amount), l.keys...))
 				}
 				l.sendAsCustody()
+				l.simulateUpgrade()
 				time.Sleep(2 * successionDelayBlocks * l.config.BlockInterval)
-				authority := ledgertest.NewAuthority(2, l.keys...)
-				for index := range authority.Keys {
-					authority.Keys[index].Owner = authority.Keys[index].Key.Address()
-				}
-				authority.RefusesTransfers = true
-				l.executeTransactions(l.signAsAccount(closing, []ledger.Operation{{Authority: authority}}, l.keys...))
+				l.closeCustody()
 				expectRoles(closing, successor)
 				payCoins(ledgertest.InitialBalance - remainingBalance)
 				if remainingBalance == 0 {
