@@ -189,6 +189,7 @@ func TestCancelsCoverAnOrderThatIsStillPending(t *testing.T) {
 	f := newFixture(t, 0)
 	for clientID, cancel := range map[string]string{"one": "DELETE order?symbol=KALCOIN&origClientOrderId=one", "all": "DELETE openOrders?symbol=KALCOIN"} {
 		requireError(t, http.StatusServiceUnavailable, codeTimeout, f.abandonOrder(clientID, "SELL", "10", "4"))
+		f.waitForMempool(f.options.Key) // A cancel fails an order that is not yet signed, which then was never open.
 		require.Equal(t, clientID+" CANCELED", f.callWithBlocks("%s", cancel).selectFields("origClientOrderId status"))
 		require.Equal(t, 0, f.countOpenOrders())
 	}
