@@ -6,9 +6,10 @@ A model that had written neither tested the fixes of LAST-721 and LAST-723, with
 
 | Fix | Test | Result |
 |---|---|---|
-| LAST-721 | A closed exchange on geth got 230,000 dust deposits, and then 260,000 of the withdrawal minimum | The queue reached 408,692, and the rest was lost as documented. Larger deposits were refunded within 4 EVM blocks throughout. A node needed under 900 MB. |
-| LAST-721 | In that run, one node was down during the second flood, one lost its data and fetched a snapshot of 14 MB, and one was killed | Each was live within 10 s, and those three alone signed the next refund. |
-| Both | The audit of that run, with 506,502 token logs | No violation, after 190 s. |
+| LAST-721 | A closed exchange on geth got 230,000 dust deposits, and then 260,000 of the withdrawal minimum | The queue reached 408,692, and the rest was lost as documented. Three probe deposits, one of exactly the minimum, were refunded within 4 EVM blocks. A node needed under 900 MB. |
+| LAST-721 | In that run, one node was down during the second flood, one lost its data and fetched a snapshot of 14 MB, and one was killed | Each was live after about 10 s or less, and those three alone signed the next refund. |
+| LAST-721 | The same with `payout_queue_max` 1,000, and a fetched snapshot of 27 MB with about 400,000 refunds | The same. |
+| Both | The audit of the first run, with 506,502 token logs | No violation, after 190 s. |
 | LAST-721 | 6,000 late deposits on the simulated ledger, with `payout_queue_max` 1,000 and a restart | All were refunded, and the audit was clean. |
 | LAST-723 | Its script | It passed. |
 
@@ -29,4 +30,4 @@ The final comparison covers the case again: 249 deposits of the minimum are in t
 
 ## Not tried
 
-A large queue on the simulated ledger, whose blocks hold only 500 deposits. A restart from a snapshot above 400,000 refunds, the end of the rising minimum, version 6's activation during a closing, and a public provider.
+A large queue on the simulated ledger, whose blocks hold only 500 deposits. The end of the rising minimum, version 6's activation during a closing, and a public provider.

@@ -16,8 +16,9 @@ Two cases needed more. A batch below the base fee is never mined, so it blocked 
 | Lower the limit of the first transaction | A call at the latest block cannot read that block's hash, which is usually the anchor. At the pending block, a stranger's transaction could make it fail. |
 
 **Measured,** once each. The same withdrawals now take 4 to 5 s at 204 gwei. LAG-701's `steady` with the default limit pays all 67 payouts instead of 27. It still fails, because 30 withdrawals are late, by up to 2 blocks, so the scenarios keep their limit of 5 ether.
+While the base fee swung between 38 and 326 gwei, with reorgs and killed derivers, all 276 withdrawals were paid, and the audit measured at most 3 heights. `refund-storm` with 10 nodes still passes.
 
-**Cost.** Above about 50 gwei the operators now pay the market's price, up to `--fee-cap-gwei`. Other relays do not yield to a lowered copy, so they send and cancel their own: that run wasted 3.4 of 8.2 million gas.
+**Cost.** Above about 50 gwei the operators now pay the market's price, up to `--fee-cap-gwei`. Other relays do not yield to a lowered copy, so they send and cancel their own: `steady` wasted 3.4 of 8.2 million gas, and the other run 5.0 of 12.4 million.
 
 **What remains.** The first height is lost. The margins leave up to a third of the limit unused, and a batch above that waits with all later ones. By reading, a bundle is not split to fit either.
 
