@@ -59,6 +59,7 @@ type ChangeKind uint8
 const (
 	ChangeAccepted ChangeKind = iota
 	ChangeFilled
+	// ChangeReduced is also an amendment, which can change the price.
 	ChangeReduced
 	// ChangeClosed is a cancellation, a rejection or a loss. An order's last fill is only a ChangeFilled.
 	ChangeClosed

@@ -160,6 +160,22 @@ func TestAmendmentByAnotherProgramKeepsTheFills(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, reportedFills)
 }
 
+// CLIENT-806
+func TestAmendmentIsReportedWithoutAClosure(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	var kinds []ChangeKind
+	store.observeChanges = func(changes []Change) {
+		for _, change := range changes {
+			kinds = append(kinds, change.Kind)
+		}
+	}
+	opened, replaced := newEvent(1, api.OrderOpen, "0", 1), newEvent(1, api.OrderCancelled, "0", 1)
+	replaced.Reason = &api.Reason{Code: protocol.ReasonReplaced.String()}
+	events := []api.Order{opened, replaced, opened, replaced, newEvent(2, api.OrderOpen, "0", 1)}
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, events, nil, nil))
+	require.Equal(t, []ChangeKind{ChangeAccepted, ChangeReduced, ChangeClosed, ChangeAccepted}, kinds)
+}
+
 // A store takes every event with the id of its pending order for its own, whichever program has placed that order.
 func TestConnectorsOfOneAccountUseDistinctOrderIDs(t *testing.T) {
 	first, second, copied := openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem()), openTestStore(t, vfs.NewMem())

@@ -183,10 +183,33 @@ func (s *Store) applyBlocks(block ledger.BlockRef, orders []api.Order, fills []a
 			key := OrderKey{event.Market, event.ID}
 			fillsByOrder[key] = u.applyOrderEvent(event, fillsByOrder[key])
 		}
+		u.changes = mergeAmendments(u.changes)
 		if finish != nil {
 			finish(u)
 		}
 	})
+}
+
+// mergeAmendments returns changes with one ChangeReduced for each replacement that keeps its order's id, because a closure is final.
+func mergeAmendments(changes []Change) []Change {
+	closureIndexes, isMerged := map[OrderKey]int{}, map[int]bool{}
+	for index := range changes {
+		change := &changes[index]
+		key, reason := change.Order.GetKey(), change.Order.Reason
+		if change.Kind == ChangeClosed && reason != nil && reason.Code == protocol.ReasonReplaced.String() {
+			closureIndexes[key] = index
+		} else if closureIndex, found := closureIndexes[key]; found && change.Kind == ChangeAccepted {
+			change.Kind, isMerged[closureIndex] = ChangeReduced, true
+			delete(closureIndexes, key)
+		}
+	}
+	merged := changes[:0]
+	for index, change := range changes {
+		if !isMerged[index] {
+			merged = append(merged, change)
+		}
+	}
+	return merged
 }
 
 // isTrigger reports whether event closes a stop only because a limit order with the same id continues it.
