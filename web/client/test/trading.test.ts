@@ -396,6 +396,16 @@ test("an order follows the rules that a vote set after the client loaded the mar
   expect(await client.loadMarkets()).toMatchObject({ "KAL/COIN": { active: false } });
 });
 
+// CALL-811
+test.each([
+  ["scheduled", "ok"],
+  ["refunding", "shutdown"],
+  ["closed", "shutdown"],
+])("in the closing's stage %s, the status is %s", async (stage, status) => {
+  const client = createClient([await startFakeNode(() => ({ state: "live", settlement: { closing: { stage } } }))]);
+  expect(await client.fetchStatus()).toMatchObject({ status });
+});
+
 test.each([
   [{ state: "stalled", detail: "60% of the weight signs" }, "payouts are stalled: 60% of the weight signs"],
   [{ state: "frozen", detail: "an hour" }, "matching has stopped: an hour"],

@@ -43,6 +43,10 @@ export function convertTradingFee({ symbol, maker, taker, info }: ccxt.Market): 
 export function convertStatus(info: wire.Status): ccxt.ExchangeStatus {
   if (info.state === "halted") return { status: "shutdown", warning: info.detail, info };
   if (info.state === "syncing" || info.stale) return { status: "maintenance", warning: info.detail, info };
+  const closing = info.settlement?.closing;
+  if (closing && closing.stage !== "scheduled") {
+    return { status: "shutdown", warning: `the exchange's closing has reached the stage ${closing.stage}`, info };
+  }
   const warning = describeSettlement(info.settlement);
   return { status: warning ? "error" : "ok", warning, info };
 }

@@ -61,7 +61,7 @@ export interface TradingFee extends Pick<Market, "symbol" | "maker" | "taker" | 
 }
 
 export interface ExchangeStatus {
-  /** "maintenance": the node is syncing or stale. "error": payouts are stalled or the price is stale. */
+  /** "maintenance": the node is syncing or stale. "error": payouts are stalled or the price is stale. "shutdown": a halt or a closing. */
   status: "ok" | "maintenance" | "error" | "shutdown";
   /** Why the status is not "ok". */
   warning?: string;
