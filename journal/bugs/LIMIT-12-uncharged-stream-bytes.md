@@ -16,6 +16,6 @@ Times the idle latency, alternately on two cores, with `-bench 'Isolation/Topic(
 | 2,000 trades a block | 2.9, 3.3, 2.1 | 1.2, 1.1, 1.1 |
 | A maker's 20,000 quotes a block | 1.7, 14, 4.3 | 1.1, 1.1, 1.1 |
 
-**Cost:** One address can follow the account topics of about 90,000 quotes a second. Above that they fall behind and lose their connections, unless `api.requests_per_second_max` is higher. Compression earns no discount.
+**Cost:** One address can follow the account topics of about 90,000 quotes a second. Above that they fall behind and lose their connections, unless `api.requests_per_second_max` is higher. Compression earns no discount. [LIMIT-14](LIMIT-14-makers-exceed-the-stream-rate.md) later raised that rate on a node that keeps up.
 
 **Test:** `TestOnlyLargeWritesWaitForTheClientsRate`, `TestStreamChargesItsClientForTheBytesOfLargeUpdates`, `TestBacklogOfASharedTopicIsBoundedInBytes`.

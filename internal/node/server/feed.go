@@ -118,6 +118,17 @@ func (s *Server) indexBlocks(ctx context.Context) {
 	}
 }
 
+// isFeedCurrent reports whether no call in the last feedRecoveryMs has found the history over feedLagBlocksMax behind the ledger.
+// Without that delay, the streams' backlog would take the processor again as soon as the history has caught up.
+func (s *Server) isFeedCurrent() bool {
+	const feedLagBlocksMax, feedRecoveryMs = 2, 10 * ledger.SecondMs
+	ledgerHeight, historyHeight := s.options.Backend.GetStatus().LedgerHeight, s.getHistoryHeight()
+	if ledgerHeight > historyHeight+feedLagBlocksMax {
+		s.feedRecoveryHeight.Store(ledgerHeight + s.options.Genesis.Profile().CountBlocks(feedRecoveryMs))
+	}
+	return historyHeight >= s.feedRecoveryHeight.Load()
+}
+
 // waitForFeed implements stream.Hub.WaitForFeed. Otherwise large updates could take the processor time that keeps the replay and the
 // history current. Beside a gateway's replay and history, they may use a core while each of those has only one block to do.
 func (s *Server) waitForFeed() {

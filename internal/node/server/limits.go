@@ -32,6 +32,9 @@ const (
 	waitOutcomesPerRequest = 100
 	// streamBytesPerRequest converts a client's request rate to the JSON text that its streams may get. The default is half of 1 Gbit/s.
 	streamBytesPerRequest = 320_000
+	// While the node keeps up, a client's first copy of an account's update counts for one part in firstCopyDivisor of its size.
+	// A maker can then follow all the quotes that a gateway carries.
+	firstCopyDivisor = 4
 	// streamBurstBytes is small, because other clients wait for the processor and the link while it is written.
 	streamBurstBytes = 2 * api.StreamUpdateBytesMax
 	// costValueRead lets each of a client's subscribersPerClientMax pages have two changed topics in every block of any profile.

@@ -118,7 +118,10 @@ func (s *Server) serveStream(writer http.ResponseWriter, request *http.Request) 
 		return nil //nolint:nilerr // Accept has answered.
 	}
 	connection.ChargeRecords = func(recordCount int) error { return s.limits.chargeClient(sender, recordCount/resumedRecordsPerCost) }
-	connection.ChargeBytes = func(ctx context.Context, byteCount int) error {
+	connection.ChargeBytes = func(ctx context.Context, byteCount, firstCopyBytes int) error {
+		if firstCopyBytes > 0 && s.isFeedCurrent() {
+			byteCount -= firstCopyBytes - firstCopyBytes/firstCopyDivisor
+		}
 		return s.limits.waitForStreamRate(ctx, sender, byteCount)
 	}
 	connection.Account = workAccount{s.work, sender}

@@ -141,6 +141,8 @@ type Server struct {
 	resumed             wait.Signal
 	confirmedPauseCount atomic.Uint64
 	reportedHeight      monotonicHeight
+	// feedRecoveryHeight is the height of the history from which isFeedCurrent holds again.
+	feedRecoveryHeight atomic.Uint64
 	// batchHeight, unless 0, is at least the height of every block that has executed a batch. publishedHeight belongs to PublishBlock.
 	batchHeight     monotonicHeight
 	publishedHeight uint64

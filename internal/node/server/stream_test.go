@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/protocol"
 )
 
 type testStream struct {
@@ -217,14 +219,57 @@ func TestStreamOutlivesContextOfItsRequest(t *testing.T) {
 
 func TestStreamChargesItsClientForTheBytesOfLargeUpdates(t *testing.T) {
 	n := startTestNode(t)
+	n.status.Store(&NodeStatus{State: api.StateLive, LedgerHeight: 5})
+	chargedBytes, updateBytes := n.measureLadderCharge(1)
+	require.Equal(t, 100, roundPercent(chargedBytes, updateBytes))
+	n.status.Store(&NodeStatus{State: api.StateLive})
+	require.Equal(t, false, n.server.isFeedCurrent())
+	for range 8 {
+		n.publishBlock()
+	}
+	n.waitForCompleteHistory()
+	require.Equal(t, true, n.server.isFeedCurrent())
+}
+
+func TestDefaultStreamRateCoversTheAccountTopicOfAFullGateway(t *testing.T) {
+	const quotesPerSecond = 200_000
+	chargedBytes, _ := startTestNode(t).measureLadderCharge(1)
+	if rate, rateMax := quotesPerSecond*chargedBytes/protocol.LadderQuotesMax, DefaultRequestsPerSecondMax*streamBytesPerRequest; rate > rateMax {
+		t.Errorf("%d quotes a second are charged as %d bytes, expected at most %d", quotesPerSecond, rate, rateMax)
+	}
+}
+
+func TestFurtherCopiesOfAnAccountUpdateCountInFull(t *testing.T) {
+	chargedBytes, updateBytes := startTestNode(t).measureLadderCharge(3)
+	require.Equal(t, 200+100/firstCopyDivisor, roundPercent(chargedBytes, updateBytes))
+}
+
+func roundPercent(part, whole int) int { return (200*part + whole) / (2 * whole) }
+
+// measureLadderCharge replaces every quote of a ladder while one client follows its account on connectionCount connections.
+// It returns what that client was charged, and the size of the update.
+func (n *testNode) measureLadderCharge(connectionCount int) (chargedBytes, updateBytes int) {
 	n.server.limits.streamRate = newClientRateWithBurst(0, streamBurstBytes, streamBurstBytes)
-	stream := n.openStream()
-	stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicAccountPrefix + seller.String()})
-	require.Equal(t, api.MessageSubscribed, stream.readMessage().Type)
-	stream.connection.SetReadLimit(api.StreamUpdateBytesMax)
-	n.publishBlock(n.NewOperations(seller, newLadders(2)...))
-	orderCount := len(stream.readMessage().Account.Orders)
-	loopback := client{key: "127.0.0.1", isShared: true}
-	require.Equal(t, false, n.server.limits.streamRate.tryCharge(loopback, streamBurstBytes-100*orderCount))
-	require.Equal(t, true, n.server.limits.streamRate.tryCharge(loopback, streamBurstBytes-api.StreamUpdateBytesMax))
+	ladders := newLadders(2)
+	n.publishBlock(n.NewOperations(seller, ladders[0]))
+	n.waitForCompleteHistory()
+	var readers []func() api.StreamMessage
+	for range connectionCount {
+		stream := n.openStream()
+		stream.connection.SetReadLimit(api.StreamUpdateBytesMax)
+		stream.sendRequest(api.StreamRequest{Type: api.RequestSubscribe, Topic: api.TopicAccountPrefix + seller.String()})
+		require.Equal(n.t, api.MessageSubscribed, stream.readMessage().Type)
+		readers = append(readers, stream.readMessage)
+	}
+	n.publishBlock(n.NewOperations(seller, ladders[1]))
+	for _, readMessage := range readers {
+		update := readMessage()
+		require.Equal(n.t, 2*protocol.LadderQuotesMax, len(update.Account.Orders))
+		updateBytes = len(require.Value(json.Marshal(update)))
+	}
+	const stepBytes = 16
+	for chargedBytes = streamBurstBytes; n.server.limits.streamRate.tryCharge(client{key: "127.0.0.1", isShared: true}, stepBytes); {
+		chargedBytes -= stepBytes
+	}
+	return chargedBytes, updateBytes
 }

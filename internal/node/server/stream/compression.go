@@ -34,6 +34,8 @@ type outgoingMessage struct {
 	// update, unless nil, stands for its parts, with a final height of at least finalHeight. The message then has no text.
 	update      *update
 	finalHeight uint64
+	// isFirstCopy marks a part of an account's update that no other connection of the same client has got.
+	isFirstCopy bool
 }
 
 // getSize returns the size of the text in bytes, or an estimate for an update.

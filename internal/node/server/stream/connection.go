@@ -29,8 +29,9 @@ var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, w
 type Connection struct {
 	// ChargeRecords charges the client for the records that a cursor has missed, or returns an error. It must not block.
 	ChargeRecords func(recordCount int) error
-	// ChargeBytes returns once the client may get byteCount more bytes, or with an error once ctx has ended.
-	ChargeBytes func(ctx context.Context, byteCount int) error
+	// ChargeBytes returns once the client may get byteCount more bytes, or with an error once ctx has ended. firstCopyBytes of
+	// them are in account updates that no other connection of the client has got.
+	ChargeBytes func(ctx context.Context, byteCount, firstCopyBytes int) error
 	Account     WorkAccount
 
 	library            *websocket.Conn
@@ -63,7 +64,7 @@ func Accept(
 	return &Connection{
 		library: library, socket: socket, clientKey: clientKey, acceptsCompression: acceptsCompression,
 		allowRequest: allowRequest, allowRead: allowRead, lastIDsByTopic: map[string]uint64{}, ChargeRecords: func(int) error { return nil },
-		ChargeBytes: func(context.Context, int) error { return nil }, Account: freeAccount{},
+		ChargeBytes: func(context.Context, int, int) error { return nil }, Account: freeAccount{},
 	}, nil
 }
 

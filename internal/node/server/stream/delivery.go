@@ -157,8 +157,11 @@ func (h *Hub) renderAndWrite(s *subscriber, messages []outgoingMessage) (err err
 			addMessage(message)
 		} else {
 			parts := h.getRenderedParts(message.update)
+			isFirstCopy := message.update.claimFirstCopy(s.clientKey)
 			for index := 0; index < len(parts) && err == nil; index++ {
-				addMessage(message.update.raiseFinalHeight(parts[index], index == len(parts)-1, message.finalHeight))
+				part := message.update.raiseFinalHeight(parts[index], index == len(parts)-1, message.finalHeight)
+				part.isFirstCopy = isFirstCopy
+				addMessage(part)
 			}
 		}
 		if err != nil {
@@ -170,12 +173,14 @@ func (h *Hub) renderAndWrite(s *subscriber, messages []outgoingMessage) (err err
 
 // writeWithTimeout first waits for the client's rate of bytes, which does not count toward writeTimeout.
 func (s *subscriber) writeWithTimeout(messages []outgoingMessage) error {
-	byteCount := 0
+	byteCount, firstCopyBytes := 0, 0
 	for _, message := range messages {
-		byteCount += len(message.text)
+		if byteCount += len(message.text); message.isFirstCopy {
+			firstCopyBytes += len(message.text)
+		}
 	}
 	if byteCount > freeWriteBytesMax {
-		if err := s.chargeBytes(byteCount); err != nil {
+		if err := s.chargeBytes(byteCount, firstCopyBytes); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func TestOnlyLargeWritesWaitForTheClientsRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		owner, hub, chargedBytes, admitted := ledger.Address{1}, newTestHub(), 0, make(chan struct{})
 		maker, sameClient := newTestClient(t, hub), newTestClient(t, hub)
-		maker.chargeBytes = func(byteCount int) error {
+		maker.chargeBytes = func(byteCount, _ int) error {
 			chargedBytes += byteCount
 			<-admitted
 			return nil

@@ -36,7 +36,8 @@ type subscriber struct {
 	allowRead          func() bool
 	account            WorkAccount
 	chargeRecords      func(recordCount int) error
-	chargeBytes        func(byteCount int) error
+	chargeBytes        func(byteCount, firstCopyBytes int) error
+	clientKey          string
 	acceptsDifferences *atomic.Bool
 	reservation        *httpserve.Reservation
 	// hasWritten is set by each delivery, and cleared when a ping is due.
@@ -64,7 +65,7 @@ type subscriber struct {
 func newSubscriber(disconnect context.CancelCauseFunc, writeMessages func([]outgoingMessage) error) *subscriber {
 	return &subscriber{
 		writeMessages: writeMessages, disconnect: disconnect, allowRead: func() bool { return true }, acceptsDifferences: new(atomic.Bool),
-		chargeRecords: func(int) error { return nil }, chargeBytes: func(int) error { return nil }, account: freeAccount{},
+		chargeRecords: func(int) error { return nil }, chargeBytes: func(int, int) error { return nil }, account: freeAccount{},
 		channels: make(map[string]*channel), watches: make(map[string]context.CancelFunc),
 	}
 }
@@ -81,8 +82,10 @@ func (h *Hub) ServeConnection(ctx context.Context, connection *Connection, watch
 	ctx, disconnect := context.WithCancelCause(ctx)
 	s := newSubscriber(disconnect, connection.writeMessages)
 	s.watchTransaction, s.allowRead, s.acceptsDifferences = watchTransaction, connection.allowRead, &connection.acceptsDifferences
-	s.chargeRecords, s.account = connection.ChargeRecords, connection.Account
-	s.chargeBytes = func(byteCount int) error { return connection.ChargeBytes(ctx, byteCount) }
+	s.chargeRecords, s.account, s.clientKey = connection.ChargeRecords, connection.Account, connection.clientKey
+	s.chargeBytes = func(byteCount, firstCopyBytes int) error {
+		return connection.ChargeBytes(ctx, byteCount, firstCopyBytes)
+	}
 	h.reserveMemory(s, connection.clientKey)
 	defer s.reservation.Release()
 	defer h.removeSubscriber(s)

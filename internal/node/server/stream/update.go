@@ -26,6 +26,18 @@ type update struct {
 	// getParts returns the messages that hold the update. isRendered is set once that costs nothing.
 	getParts   func() []outgoingMessage
 	isRendered atomic.Bool
+	// recipients has the client keys for which claimFirstCopy has returned true.
+	recipients sync.Map
+}
+
+// claimFirstCopy reports whether u belongs to an account and has not been claimed for clientKey. It is false for a small
+// update, so that thousands of those in a block allocate nothing.
+func (u *update) claimFirstCopy(clientKey string) bool {
+	if u.Prefix != api.TopicAccountPrefix || u.recordCount*renderedRecordBytes <= freeWriteBytesMax {
+		return false
+	}
+	_, isRepeated := u.recipients.LoadOrStore(clientKey, struct{}{})
+	return !isRepeated
 }
 
 // countSelectedRecords is Records.Count with the deferrals and without the block.
