@@ -1,7 +1,7 @@
 # Fixes since 699c950e that caused new bugs
 
-**52 fixes caused 71 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 56 changes and 76 bugs.
-No release has any of them. 3 are open: LAST-722, LIMIT-14 and RULES-30. Where a part of another remains, its row says so.
+**53 fixes caused 72 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 57 changes and 77 bugs.
+No release has any of them. 2 are open: LAST-722 and RULES-30. Where a part of another remains, its row says so.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
 A fix that only left a part of its own bug is not listed. Nor is a bug that nobody traced to a fix, so the count is a lower bound. [correctness-round.md](correctness-round.md) has the earlier fixes.
@@ -21,7 +21,7 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | READ-2 | [READ-32](bugs/READ-32-page-own-orders-after-fork.md), [READ-33](bugs/READ-33-connector-retries-expired-cursor.md) | Fixed |
 | READ-4 | [FILL-700](bugs/FILL-700-amendments-use-up-reads.md) | Reverted |
 | LIMIT-10 | [LIMIT-13](bugs/LIMIT-13-proved-outcomes-wait-for-a-slot.md) | Fixed |
-| LIMIT-12 | [LIMIT-14](bugs/LIMIT-14-makers-exceed-the-stream-rate.md) | Open |
+| LIMIT-12 | [LIMIT-14](bugs/LIMIT-14-makers-exceed-the-stream-rate.md) | Fixed |
 | LIMIT-5: the pacing | [NODE-600](bugs/NODE-600-hedge-after-timeout.md), [NODE-601](bugs/NODE-601-longer-route-refuses-orders.md), [NODE-603](bugs/NODE-603-jitter-mistaken-for-a-queue.md), [NODE-810](bugs/NODE-810-full-window-mistaken-for-idle.md) | Fixed |
 | NODE-601 | [NODE-602](bugs/NODE-602-queue-mistaken-for-a-route.md) | Fixed |
 | CORE-170: the backfill's memory check | [No backfill in a small control group](bugs/CORE-170-memory-of-an-eviction.md) | Fixed |
@@ -34,6 +34,7 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | REPLICA-6 | [REPLICA-33](bugs/REPLICA-33-handover-without-approvals.md) | Fixed, except for a holder of both producer keys |
 | OPS-300: one custody account | [LEDGER-300](bugs/LEDGER-300-imitated-batches-exclude-transfers.md), [LEDGER-301](bugs/LEDGER-301-export-displaces-running-successor.md), [LEDGER-302](bugs/LEDGER-302-stale-priority-metric.md), [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) | Fixed. LEDGER-303's row lists what the audit still cannot know. |
 | OPS-302 | [ROLE-700](bugs/ROLE-700-successor-has-no-share.md), [OPS-800](bugs/OPS-800-closed-exchange-regains-the-role.md) | Fixed, except that a resume after a theft needs `--witness` |
+| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md) | Fixed, except for a key that was used under 0.5.0 |
 | ROLE-700 | [SHARE-700](bugs/SHARE-700-older-claimant-stops-the-start.md), [SHARE-701](bugs/SHARE-701-spare-key-confirms-a-backup.md) | Fixed by a partial revert |
 | KNOWN-18: the rotation | [LAST-701](bugs/LAST-701-orders-use-a-cancels-turns.md) | Fixed |
 | TOOL-12 | [TOOL-30](bugs/TOOL-30-damaged-description-stops-restore.md) | Fixed |

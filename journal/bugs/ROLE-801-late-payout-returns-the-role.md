@@ -1,0 +1,9 @@
+# ROLE-801: one payout to a closed custody returns the role to it (open)
+
+**Found by:** A model that [tested](../review-witness-and-lane-turns.md) the fix of [OPS-800](OPS-800-closed-exchange-regains-the-role.md), which did not cause it.
+
+**How it showed:** Under rules version 5, the successor paid the closed custody once. A power loss then stopped the ledger, in both runs.
+
+**Cause:** Those rules refund no late deposit, so the closed account is not empty. It keeps the role until its nodes have been stopped for a day.
+
+**State:** Open, in the row of [OPS-300](OPS-300-former-custody-keeps-its-role.md). The upgrade steps ask for `--witness` in that history.

@@ -1,0 +1,9 @@
+# ROLE-802: the export accepts `--witness` on one replica (open)
+
+**Found by:** A model that [tested](../review-witness-and-lane-turns.md) the fix of [OPS-300](OPS-300-former-custody-keeps-its-role.md), which did not cause it.
+
+**How it showed:** Two other replicas lacked the flag, and a power loss stopped the ledger, in both runs.
+
+**Cause:** `genesis export` checks only the replica that it asks.
+
+**State:** Open, in the row of [OPS-300](OPS-300-former-custody-keeps-its-role.md).
