@@ -77,8 +77,8 @@ type Controller struct {
 	missedBlocks  uint64
 	// chainExcusedHeights holds, by height modulo its length, the excusedHeight that the chain up to that block implies.
 	chainExcusedHeights [ledger.FinalityDepth + 2]heightRange
-	// restoredHeight is the head of the chain that ReplaceChain took.
-	restoredHeight uint64
+	// restored is nil on an EVM chain, whose headers show no fork.
+	restored *restoredState
 
 	// suspectedHalt is the mismatch that a local replay is checking, and halt the confirmed one.
 	suspectedHalt *Halt

@@ -36,6 +36,51 @@ func TestRestoredNodeNeverContradictsOthersAboutAStall(t *testing.T) {
 	require.Equal(t, true, unknownCount > 0)
 }
 
+// The earlier branches arrive before the first block after the restore, or after the second.
+func TestRestoredNodeWithTheEarlierBranchesKnowsTheSettlement(t *testing.T) {
+	for forkMask := range 1 << 6 {
+		for _, missedCount := range []int{0, 1, 2, 3, 4, 8} {
+			for _, delayBlocks := range []int{0, 2} {
+				compareAfterRestore(t, replaytest.NewGenesis(4, 1), true, forkMask, missedCount, func(blockCount int, continuous, restored *scriptedNode) {
+					if blockCount < missedCount+delayBlocks {
+						return
+					}
+					if blockCount == missedCount+delayBlocks {
+						setEarlierBranches(restored, forkMask, blockCount)
+					}
+					require.Equal(t, controller.HeaderRange{}, restored.GetStatus().MissingHeaders)
+					// A fork at the first missed block excuses it only if no older batch was late, which the state does not show.
+					mayBeUnknown := missedCount > 0 && forkMask&1 == 1
+					if settlement := restored.GetChainSettlement(); settlement.State != "" || !mayBeUnknown {
+						require.Equal(t, continuous.GetChainSettlement(), settlement)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestExpectedFailureRestoredNodeKnowsTheSettlementAfterAForkAtTheFirstMissedBlock(t *testing.T) {
+	const forkMask, missedCount = 1, 2
+	compareAfterRestore(t, replaytest.NewGenesis(4, 1), true, forkMask, missedCount, func(blockCount int, _, restored *scriptedNode) {
+		if blockCount == missedCount {
+			setEarlierBranches(restored, forkMask, blockCount)
+			require.ExpectedFailure(t, "NODE-820", restored.GetSettlement().State == "")
+		}
+	})
+}
+
+// setEarlierBranches takes the arguments of a call of compareAfterRestore with hasEarlierFork, and of its compare.
+func setEarlierBranches(restored *scriptedNode, forkMask, blockCount int) {
+	status := restored.GetStatus()
+	var branches []uint64
+	for height := status.MissingHeaders.FirstHeight; height <= status.MissingHeaders.Last.Height; height++ {
+		missedCount := max(0, blockCount-int(status.Head.Height-height))
+		branches = append(branches, 1+uint64(bits.OnesCount(uint(forkMask&(1<<missedCount-1)))))
+	}
+	restored.SetEarlierBranches(status.MissingHeaders, branches)
+}
+
 func TestRestoredNodeHasTheSameSettlementOnAChainWithoutBranches(t *testing.T) {
 	for _, isEVM := range []bool{false, true} {
 		for missedCount := range 9 {
@@ -94,6 +139,9 @@ func compareAfterRestore(
 	for index := range 14 {
 		if index == missedCount {
 			restored = startNodeWithChain(t, genesis, require.Value(replay.Restore(genesis, n.Chain().State().EncodeSnapshot())))
+			if hasEarlierFork {
+				compare(index, n, restored)
+			}
 		}
 		if forkMask>>index&1 == 1 {
 			n.producer.Produce()

@@ -48,51 +48,6 @@ func (c *Controller) updateMissedBlocks(head *event.Block, startsBranch bool) {
 	c.missedBlocks = head.Height - min(head.Height, c.excusedHeight)
 }
 
-// heightRange bounds the excusedHeight that the chain up to a block implies. The bounds differ only soon after ReplaceChain,
-// because a state does not show which of its blocks started a fork.
-type heightRange struct{ min, max uint64 }
-
-// updateChainExcusedHeight is updateMissedBlocks without any effect of an orphan, which only some nodes have applied. hasNewBranch is
-// set if the header of head has another branch than the last that was applied.
-func (c *Controller) updateChainExcusedHeight(head *event.Block, hasNewBranch bool) {
-	computeHeight := func(parentExcusedHeight uint64, startsBranch bool) uint64 {
-		excusedHeight := head.Height
-		switch {
-		case startsBranch && head.Height-1 <= parentExcusedHeight:
-			excusedHeight = head.Height + ledger.FinalityDepth
-		case c.hasMissedBatch(head):
-			excusedHeight = c.computeSigningHeight(c.listSignableBatches()[0])
-		}
-		return max(parentExcusedHeight, excusedHeight)
-	}
-	parent := *c.locateChainExcusedHeight(head.Height - 1)
-	isParentBranchUnknown := c.restoredHeight > 0 && head.Height-1 == c.restoredHeight
-	if head.Source.Branch == 0 { // No block of this chain has started a branch, as on every EVM chain.
-		parent.max, isParentBranchUnknown, hasNewBranch = parent.min, false, false
-	}
-	*c.locateChainExcusedHeight(head.Height) = heightRange{
-		min: computeHeight(parent.min, hasNewBranch && !isParentBranchUnknown),
-		max: computeHeight(parent.max, hasNewBranch || isParentBranchUnknown),
-	}
-}
-
-// resetChainExcusedHeights is updateChainExcusedHeight for a head that this controller has not applied. The state counts the
-// missed blocks. A fork may excuse none of them, or may have started at the head.
-func (c *Controller) resetChainExcusedHeights() {
-	c.restoredHeight = c.chain.Head().Height
-	excused := heightRange{min: c.restoredHeight - c.getRegistry().CountMissedBlocks()}
-	if excused.max = excused.min; c.restoredHeight > 0 && !c.config.Genesis.ChainID.IsEVM() {
-		excused.max = c.restoredHeight + ledger.FinalityDepth
-	}
-	for index := range c.chainExcusedHeights {
-		c.chainExcusedHeights[index] = excused
-	}
-}
-
-func (c *Controller) locateChainExcusedHeight(height uint64) *heightRange {
-	return &c.chainExcusedHeights[height%uint64(len(c.chainExcusedHeights))]
-}
-
 // batchDelay is how long blocks have missed the oldest batch: since excusedHeight, and for stallMs if isOverdue.
 type batchDelay struct {
 	excusedHeight uint64

@@ -29,6 +29,8 @@ type Status struct {
 	IsReplayOnly bool
 	// DisputedHeight, unless 0, is a block for which a majority below the threshold attests another state.
 	DisputedHeight uint64
+	// MissingHeaders, unless zero, asks for SetEarlierBranches.
+	MissingHeaders HeaderRange
 	// Halt is set when State is Halted. It is immutable.
 	Halt *Halt
 }
@@ -50,7 +52,7 @@ func (c *Controller) GetStatus() Status {
 	return Status{
 		State: c.state, Head: c.chain.Head(), Final: c.chain.Final(), LedgerHeight: c.ledgerHeight,
 		IsReplaying: c.suspectedHalt != nil, IsRelayed: c.relay.IsActive(), DisputedHeight: c.disputedHeight, Halt: c.halt,
-		IsReplayOnly: c.isReplayOnly(),
+		IsReplayOnly: c.isReplayOnly(), MissingHeaders: c.getMissingHeaders(),
 	}
 }
 

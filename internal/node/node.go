@@ -106,7 +106,10 @@ func (n *node) createParts() error {
 		headsWriter:        headstore.NewWriter(n.getHeadsFile(), vfs.Default),
 		submitWarning:      rate.Sometimes{Interval: time.Minute},
 	}
-	n.recovery = &recovery{process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal()}
+	n.recovery = &recovery{
+		process: n.process, steps: n.steps, status: n.status, checkpoints: n.checkpoints, lagSignal: wait.NewSignal(), missingHeadersSignal: wait.NewSignal(),
+	}
+	n.status.handleMissingHeaders = n.recovery.missingHeadersSignal.Send
 	n.steps.replayMismatch = n.recovery.replayMismatch
 	n.status.handleHalt = (&haltHandler{n.process, n.status, n.steps.saveFrozenState}).handleHalt
 	verifier, err := replay.NewSharedVerifier(n.genesis, n.producer)
@@ -170,6 +173,7 @@ func (n *node) startParts(peerListener net.Listener) error {
 	n.startTask(n.checkpoints.snapshots.Run)
 	n.recovery.loadSkippedHeads()
 	n.startTask(n.recovery.fetchSnapshots)
+	n.startTask(n.recovery.fetchEarlierBranches)
 	n.startTask(func(ctx context.Context) { n.recovery.verifySkippedBlocks(ctx, n.server) })
 	n.startTask(n.prices.pollURL)
 	n.startTask(n.certifyRelays)

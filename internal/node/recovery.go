@@ -20,6 +20,8 @@ type recovery struct {
 	checkpoints *checkpointRecorder
 	// lagSignal wakes fetchSnapshots.
 	lagSignal wait.Signal
+	// missingHeadersSignal wakes fetchEarlierBranches.
+	missingHeadersSignal wait.Signal
 }
 
 // mayLoadSnapshot is false after a mismatch: only the node's own replay can say who is right.

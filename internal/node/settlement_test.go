@@ -37,6 +37,22 @@ func TestWithdrawalIsPaidInTheNextBlockAlsoAfterAFork(t *testing.T) {
 	network.nodes[0].waitForMetric("kaldera_hash_mismatch_weight_ratio", 0.25)
 }
 
+func TestNodeThatRestartsFromASnapshotInAStallIsLiveWithoutAnotherBlock(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, 1)
+	node := network.nodes[0]
+	network.produceBlocks(1)
+	require.Value(network.ledger.Fork(1, ledgerapi.ForkReorder)) // A header with branch 0 would rule out every fork.
+	network.produceBlocks(snapshotIntervalBlocks - 10)
+	require.NoError(t, network.ledger.Client.SetHold(t.Context(), network.genesis.Custody.Address, true))
+	network.requestWithdrawal()
+	network.produceBlocks(int(snapshotIntervalBlocks + ledger.FinalityDepth - network.getAccount(network.genesis.Custody.Address).Height))
+	node.waitForMetric("kaldera_snapshots_saved_total", 1)
+	node.start()
+	network.waitForAgreement(node)
+	require.Equal(t, api.SettlementStalled, node.getStatus().Settlement.State)
+}
+
 func TestPartitionCostsAPayoutOneBlock(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, 2)

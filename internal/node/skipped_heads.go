@@ -61,7 +61,7 @@ func (r *recovery) verifySkippedHeads(ctx context.Context, skipped resumption.He
 			continue
 		}
 		if !r.isKeptInSameEpoch(ctx, skipped, final) {
-			signed, err := r.fetchAncestorHeader(ctx, &ancestor, final.Height)
+			signed, err := r.fetchAncestorHeader(ctx, &ancestor, final.Height, func(*ledger.Header) {})
 			if err != nil {
 				continue
 			}
@@ -85,8 +85,9 @@ func (r *recovery) isKeptInSameEpoch(ctx context.Context, skipped resumption.Hea
 		max(r.steps.follower.GetHeights().Epoch, r.steps.getHeads().GetLast().GetEpoch()) <= skipped.GetLast().GetEpoch()
 }
 
-// fetchAncestorHeader follows the parents of ancestor down to height, and returns that verified header. It lowers ancestor on its way.
-func (r *recovery) fetchAncestorHeader(ctx context.Context, ancestor *ledger.BlockRef, height uint64) ([]byte, error) {
+// fetchAncestorHeader follows the parents of ancestor down to height, and returns that verified header. It lowers ancestor on its way,
+// and passes each header to visit.
+func (r *recovery) fetchAncestorHeader(ctx context.Context, ancestor *ledger.BlockRef, height uint64, visit func(*ledger.Header)) ([]byte, error) {
 	for {
 		count := min(ancestor.Height-height+1, ledgerapi.HeaderPageLengthMax)
 		firstHeight := ancestor.Height + 1 - count
@@ -101,7 +102,7 @@ func (r *recovery) fetchAncestorHeader(ctx context.Context, ancestor *ledger.Blo
 			if err != nil || header.ComputeHash(r.genesis.ChainID) != ancestor.Hash {
 				return nil, fmt.Errorf("the endpoint's block %d is not the node's, with hash %s", ancestor.Height, ancestor.Hash)
 			}
-			if header.Height == height {
+			if visit(&header); header.Height == height {
 				_, err := ledger.VerifyHeader(signed, r.genesis.ChainID, r.genesis.ProducerKey) // The hash does not cover the signature.
 				return signed, err
 			}

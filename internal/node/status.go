@@ -26,9 +26,10 @@ type statusPublisher struct {
 	getDeliveryDelay    func() time.Duration
 	// hasFrozenState is set, before the first step, if the chain is the one that was saved with savedHalt.
 	hasFrozenState bool
-	// handleLedgerHeight and handleHalt run inside a step, so they must not wait.
-	handleLedgerHeight func(controller.Status)
-	handleHalt         func(*server.NodeStatus, *replay.Chain)
+	// These handlers run inside a step, so they must not wait.
+	handleMissingHeaders func()
+	handleLedgerHeight   func(controller.Status)
+	handleHalt           func(*server.NodeStatus, *replay.Chain)
 
 	status        atomic.Pointer[server.NodeStatus]
 	counters      atomic.Pointer[controller.Counters]
@@ -78,6 +79,9 @@ func (p *statusPublisher) publishStatus(source *controller.Controller, identity 
 	}
 	if current.DisputedHeight > previous.DisputedHeight {
 		p.Logger.Error("a majority below the threshold attests another state, but the replay confirms this node's", "height", current.DisputedHeight)
+	}
+	if current.MissingHeaders != previous.MissingHeaders {
+		p.handleMissingHeaders()
 	}
 	if current.LedgerHeight != previous.LedgerHeight {
 		p.handleLedgerHeight(current)
