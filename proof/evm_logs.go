@@ -85,7 +85,7 @@ func (v *Verifier) fetchLogs(ctx context.Context, endpoint *evmrpc.Client, heigh
 	}
 	// Every valid proof names heights with logs, so only a false one or a faulty endpoint causes these requests.
 	for number := firstNumber; len(loaded.logs) == 0 && number <= lastNumber; number++ {
-		if err := endpoint.CheckLogsServed(ctx, number); err != nil {
+		if err := endpoint.CheckLogsServed(ctx, v.network.CustodyAddress, number, topics); err != nil {
 			return nil, err
 		}
 	}

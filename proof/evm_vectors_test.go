@@ -48,6 +48,8 @@ type evmVectorFile struct {
 	logLag evmrpc.Quantity
 	// omitsLogs makes that backend answer with an empty list, and needsAddress refuses a request for the logs of all contracts.
 	omitsLogs, needsAddress bool
+	// omitsFilteredLogs sends only the requests with an address to a backend that answers with an empty list.
+	omitsFilteredLogs bool
 }
 
 // logVector has the form of JSON-RPC.
@@ -222,7 +224,7 @@ func (f *evmVectorFile) openVerifier(t testing.TB, chainNumber evmrpc.Quantity) 
 				break
 			}
 			result = slices.DeleteFunc(slices.Clone(f.Logs), func(entry logVector) bool {
-				return entry.BlockNumber != number || f.omitsLogs || (filter.Address != nil && !slices.Equal(filter.Address, entry.Address))
+				return entry.BlockNumber != number || f.omitsLogs || (filter.Address != nil && (f.omitsFilteredLogs || !slices.Equal(filter.Address, entry.Address)))
 			})
 		}
 		_ = json.NewEncoder(writer).Encode(map[string]any{field: result})
@@ -307,6 +309,27 @@ func TestEmptyLogsThatContradictTheBloomFilterMakeAProofUnavailable(t *testing.T
 			require.Equal(t, true, errors.Is(err, ErrInvalid))
 		}
 	}
+}
+
+// GAS-800
+func TestEmptyLogsThatAnotherBackendContradictsMakeAProofUnavailable(t *testing.T) {
+	s, vectors := newEVMScript(t), buildEVMVectors(t)
+	verifier, checkpoint, certificate := vectors.openVerifier(t, 1337), protocol.Checkpoint{Height: 3}, &api.Certificate{EVM: s.getCertificate()}
+	vectors.omitsFilteredLogs = true
+	_, err := verifier.VerifyCheckpoint(checkpoint, certificate)
+	require.Equal(t, []bool{true, false}, []bool{errors.Is(err, ErrUnavailable), errors.Is(err, ErrInvalid)})
+	vectors.omitsFilteredLogs = false
+	require.Value(verifier.VerifyCheckpoint(checkpoint, certificate))
+
+	// A false certificate stays invalid beside another event of custody, and beside another contract's BatchAccepted.
+	vectors.omitsFilteredLogs, certificate.EVM.Height = true, requestHeight
+	custody := verifier.network.CustodyAddress
+	vectors.Logs = append(vectors.Logs,
+		logVector{evmrpc.Log{BlockNumber: 2 * requestHeight}, custody[:]},
+		logVector{evmrpc.Log{BlockNumber: 2 * requestHeight, Topics: []evmrpc.Hash{{1}}}, custody[:]},
+		logVector{evmrpc.Log{BlockNumber: 2 * requestHeight, Topics: []evmrpc.Hash{topicBatchAccepted}}, make(evmrpc.Data, len(custody))})
+	_, err = verifier.VerifyCheckpoint(checkpoint, certificate)
+	require.Equal(t, true, errors.Is(err, ErrInvalid))
 }
 
 func TestNoHeadVerifiesOnAnEVMChain(t *testing.T) {

@@ -9,6 +9,6 @@ The TypeScript verifier threw `InvalidProof` in a unit test. No real endpoint wa
 
 **Cost.** None for a valid proof, whose heights have logs. A false one costs up to two more requests for each block of its height.
 
-**Limit.** The verifier still believes an endpoint that refuses the unfiltered request, or that omits only some of a height's logs.
+**Limit.** [GAS-800](GAS-800-one-backend-omits-logs.md) added the case of several backends. The verifier still believes an endpoint that refuses the unfiltered request, or that omits only some of a height's logs.
 
 **Tests.** `TestEmptyLogsThatContradictTheBloomFilterMakeAProofUnavailable` and the case DUST-801 in `evm.test.ts` fail without the fix.

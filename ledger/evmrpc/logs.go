@@ -50,15 +50,16 @@ func (c *Client) ListBlockLogs(ctx context.Context, contract ledger.Address, num
 	return c.requestLogs(ctx, Data(contract[:]), topics, map[string]any{"blockHash": header.Hash})
 }
 
-// CheckLogsServed returns an error if the endpoint lists no log at all for the canonical block with number, whose bloom filter has
-// some. It cannot tell that of an endpoint that refuses to list the logs of all contracts.
-func (c *Client) CheckLogsServed(ctx context.Context, number uint64) error {
+// CheckLogsServed checks an empty result of ListBlockLogs with the same arguments. It returns an error if the list of all the block's
+// logs has one that matches, or is empty against the bloom filter. It cannot tell that of an endpoint that refuses that list.
+func (c *Client) CheckLogsServed(ctx context.Context, contract ledger.Address, number uint64, topics ...[]Hash) error {
 	header, err := getOptional[bloomHeader](ctx, c, "block", "eth_getBlockByNumber", Quantity(number), false)
 	if err != nil || header.hasNoLogs() {
 		return err
 	}
-	var logs []struct{}
-	if c.Call(ctx, &logs, "eth_getLogs", map[string]any{"blockHash": header.Hash}) == nil && len(logs) == 0 {
+	var logs []Log
+	isListed := c.Call(ctx, &logs, "eth_getLogs", map[string]any{"blockHash": header.Hash}) == nil
+	if isListed && (len(logs) == 0 || len(LogFilter{Contract: contract, Topics: topics}.selectLogs(logs)) > 0) {
 		return fmt.Errorf("the logs in the bloom filter of block %d are %w", number, ErrNotFound)
 	}
 	return nil

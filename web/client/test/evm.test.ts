@@ -32,6 +32,7 @@ function createVerifier({
   chainIds = ["0x539"],
   logsHeadNumber = Infinity,
   omitsLogs = false,
+  omitsFilteredLogs = false,
   hasForeignLogs = false,
   needsAddress = false,
 }): EvmVerifier {
@@ -47,8 +48,14 @@ function createVerifier({
     const { address, blockHash, fromBlock = blockHash, toBlock = blockHash } = argument as Record<string, string>;
     if (+blockHash > logsHeadNumber) throw new Error("unknown block");
     if (!address && needsAddress) throw new Error("address is missing");
-    if (omitsLogs) return [];
-    if (!address && hasForeignLogs) return [{ address: formatEvmAddress(new Uint8Array(20)), topics: [] }];
+    if (omitsLogs || (address && omitsFilteredLogs)) return [];
+    if (!address && hasForeignLogs) {
+      const [first] = logs as [EvmLog];
+      return [
+        { ...first, address: formatEvmAddress(new Uint8Array(20)) },
+        { ...first, topics: [] },
+      ];
+    }
     return logs.filter(
       ({ blockNumber }) => +fromBlock <= +blockNumber && +blockNumber <= Math.min(+toBlock, logsHeadNumber),
     );
@@ -91,6 +98,9 @@ test.each([{ finalizedNumber: "0x9" }, { chainIds: ["0x1"] }, { chainIds: ["0x53
 
 test("DUST-801: empty logs that contradict the bloom filter are no node's fault", () =>
   expect(verifyCase(cases[0], { omitsLogs: true })).rejects.toThrow(EvmUnavailable));
+
+test("GAS-800: empty logs that another backend contradicts are no node's fault", () =>
+  expect(verifyCase(cases[0], { omitsFilteredLogs: true })).rejects.toThrow(EvmUnavailable));
 
 test.each([{}, { hasForeignLogs: true }, { hasForeignLogs: true, needsAddress: true }])(
   "a certificate for a height without custody's logs is invalid with the endpoint %j",

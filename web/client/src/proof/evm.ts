@@ -144,25 +144,29 @@ export class EvmVerifier {
     }
     const logs: EvmLog[] = [];
     const hashesWithLogs: string[] = [];
+    const events = [BATCH_ACCEPTED, TRANSFERS_PROCESSED, PAYMENT_REFUSED, PAYMENT_CLAIMED];
     let timestampMs = 0;
     for (let number = lastNumber - evm.blocksPerHeight + 1; number <= lastNumber; number++) {
       // A backend that lags behind the others truncates a range of numbers silently, but refuses an unknown hash.
       const { hash: blockHash, timestamp, logsBloom = "" } = await this.endpoint.getBlock(number);
       if (/[1-9a-f]/i.test(logsBloom)) hashesWithLogs.push(blockHash);
-      const topics = [[BATCH_ACCEPTED, TRANSFERS_PROCESSED, PAYMENT_REFUSED, PAYMENT_CLAIMED]];
       const blockLogs = await this.endpoint.call<EvmLog[] | null>("eth_getLogs", {
         address: custodyAddress,
         blockHash,
-        topics,
+        topics: [events],
       });
       if (!blockLogs) throw new EvmUnavailable(`the EVM endpoint has no logs of block ${number}`);
       logs.push(...blockLogs);
       timestampMs = 1000 * Number(timestamp);
     }
-    // A backend that lists no log at all contradicts the bloom filter. One that refuses this request shows nothing.
+    const isOmitted = ({ address, topics: [event = ""] }: EvmLog): boolean =>
+      address.toLowerCase() === custodyAddress.toLowerCase() && events.includes(event);
+    // The list of all logs may contradict the bloom filter, or another backend's empty reply. A refusal shows nothing.
     for (const blockHash of logs.length === 0 ? hashesWithLogs : []) {
       const allLogs = await this.endpoint.call<EvmLog[] | null>("eth_getLogs", { blockHash }).catch(() => null);
-      if (allLogs?.length === 0) throw new EvmUnavailable(`the EVM endpoint omits the logs of block ${blockHash}`);
+      if (allLogs && (allLogs.length === 0 || allLogs.some(isOmitted))) {
+        throw new EvmUnavailable(`the EVM endpoint omits the logs of block ${blockHash}`);
+      }
     }
     return { header: { height, timestampMs }, logs };
   }
