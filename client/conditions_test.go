@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
+	"github.com/kaldera-market/kaldera/client/internal/nodepool"
 	"github.com/kaldera-market/kaldera/client/internal/verify"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -75,6 +76,44 @@ func TestOneNodeCannotDecideWhetherAnOrderHasConditions(t *testing.T) {
 			require.Equal(t, protocol.Conditions{}, f.readConditions(protocol.CancelOrder{ID: 1}))
 		})
 	}
+}
+
+// reportConditionsAtSecondNode is a value for memoryNodes.alterResource.
+func reportConditionsAtSecondNode(request *http.Request, resource any) any {
+	if network, isNetwork := resource.(*api.Network); isNetwork && request.URL.Host == "1" {
+		network.Parameters[protocol.RulesVersion.String()] = strconv.Itoa(protocol.ConditionsRulesVersion)
+	}
+	return resource
+}
+
+// CALL-820
+func TestUnderOlderRulesOnlyTheFirstOrderWaitsForASilentNode(t *testing.T) {
+	runWithDelayingNodes(t, 2, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+		nodes.rulesVersion.Store(protocol.ConditionsRulesVersion - 1)
+		nodes.frozenHost.Store(new("1"))
+		measureCall := func(operation protocol.Operation) time.Duration {
+			startTime := time.Now()
+			require.Value(f.Execute(t.Context(), operation))
+			duration := time.Since(startTime)
+			f.base.produceBlocks(finalBlocks)
+			return duration
+		}
+		require.Equal(t, 0, measureCall(protocol.CancelOrder{ID: 1}))
+		require.Equal(t, nodepool.PollTimeout, measureCall(protocol.PlaceOrder{}))
+		for range 8 {
+			time.Sleep(rulesPollAgeMax / 3)
+			require.Equal(t, 0, measureCall(protocol.PlaceOrder{}))
+			require.Equal(t, protocol.Conditions{}, f.getLastConditions())
+		}
+
+		nodes.frozenHost.Store(nil)
+		f.alterResource = reportConditionsAtSecondNode
+		time.Sleep(rulesPollAgeMax)
+		measureCall(protocol.PlaceOrder{}) // It starts the poll that sees the new version.
+		time.Sleep(nodepool.PollTimeout)
+		measureCall(protocol.PlaceOrder{})
+		require.Equal(t, false, f.getLastConditions().PlacementDeadline.IsZero())
+	})
 }
 
 // CANCEL-702

@@ -93,3 +93,13 @@ func TestExpectedFailureOrderHasADeadlineIfItsOnlyNodeUnderstatesTheRules(t *tes
 		require.ExpectedFailure(t, "LAST-711", f.readConditions(protocol.PlaceOrder{}).PlacementDeadline.IsZero())
 	})
 }
+
+// Every node runs version 5, which rejects an operation with conditions.
+func TestExpectedFailureUnusedNodeOfTwoCannotAddConditionsUnderOlderRules(t *testing.T) {
+	runWithTrader(t, TraderOptions{Confirmation: ConfirmIncluded}, func(t *testing.T, f *traderFixture) {
+		f.setBehaviors(honest, honest, refusesConnections)
+		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion - 1)
+		f.alterResource = reportConditionsAtSecondNode
+		require.ExpectedFailure(t, "CALL-821", !f.readConditions(protocol.PlaceOrder{}).IsZero())
+	})
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// rulesPollAgeMax is how long the result of a rulesPoll counts.
+	// rulesPollAgeMax is the age of a rulesPoll at which an order starts the next one.
 	rulesPollAgeMax = 30 * time.Second
 	// agreeingNodeCount is the number of equal answers that one dishonest node cannot supply.
 	agreeingNodeCount = 2
@@ -28,21 +29,30 @@ type rulesPoll struct {
 	acceptsConditions bool
 }
 
-// rulesPollCache shares the last rulesPoll among the Senders of one Client.
+// rulesPollCache shares the last two rulesPolls among the Senders of one Client.
 type rulesPollCache struct {
-	mutex sync.Mutex
-	last  *rulesPoll
+	mutex          sync.Mutex
+	previous, last *rulesPoll
 }
 
-// joinPoll returns a recent or running poll of the network with genesisHash, or else starts one.
+// joinPoll returns the newest finished poll of the network with genesisHash, or else a running one. So a silent node delays only
+// the orders that meet the first poll.
 func (c *rulesPollCache) joinPoll(ctx context.Context, nodes nodepool.Caller, genesisHash ledger.Hash) *rulesPoll {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.last == nil || c.last.genesisHash != genesisHash || time.Since(c.last.startTime) >= rulesPollAgeMax {
-		c.last = &rulesPoll{genesisHash: genesisHash, startTime: time.Now(), done: make(chan struct{})}
+	if c.last != nil && c.last.genesisHash != genesisHash {
+		c.last = nil
+	}
+	if c.last == nil || time.Since(c.last.startTime) >= rulesPollAgeMax {
+		c.previous, c.last = c.last, &rulesPoll{genesisHash: genesisHash, startTime: time.Now(), done: make(chan struct{})}
 		go c.last.countAnswers(context.WithoutCancel(ctx), nodes)
 	}
-	return c.last
+	select {
+	case <-c.last.done:
+		return c.last
+	default:
+		return cmp.Or(c.previous, c.last)
+	}
 }
 
 // countAnswers decides a tie for conditions: older rules reject such an order, whereas one without them can execute late.

@@ -13,8 +13,8 @@ whereas one without conditions can execute late. A later statement of the select
 - The version in the network descriptor. Clients of 0.5.0 could not decode it, and an upgrade does not change it.
 - The version in the genesis. It proves nothing for a network that upgraded, and each command would have to download about 100 bytes for each trader, or refuse its order if a node withholds them.
 
-**Cost.** None under version 6. Under version 5, a client with several nodes makes up to four reads every 30 s while it places orders, and those orders wait for two answers, for at most a second.
-If only two of its nodes answer there, one that claims version 6 makes its orders malformed. The selected node could do that before.
+**Cost.** None under version 6. Under version 5, a client with several nodes makes up to four reads every 30 s while it places orders, and its first orders wait for two answers, for at most a second ([CALL-820](CALL-820-silent-node-stalls-orders.md)).
+If only two of its nodes answer there, one that claims version 6 makes its orders malformed ([CALL-821](CALL-821-unused-node-claims-newer-rules.md)). The selected node could do that before.
 
 **What remains.** A client that reaches no honest node, such as one with a single URL, still takes the word of its node. No header, certificate or receipt states the rules version, so it has nothing to verify.
 

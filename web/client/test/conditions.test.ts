@@ -1,3 +1,4 @@
+import { setImmediate } from "node:timers/promises";
 import { hex } from "@scure/base";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { ConditionPolicy, outrunsClock } from "../src/delivery/condition-policy.js";
@@ -81,6 +82,29 @@ test.each([
     await expectConditions(CANCEL, {});
   },
 );
+
+// CALL-820
+test("under older rules, only the first order waits for a poll, which repeats after 30 s", async () => {
+  const { order } = await startClient(5);
+  let nowMs = 0;
+  vi.spyOn(performance, "now").mockImplementation(() => nowMs);
+  const pollResolvers: ((isConfirmed: boolean) => void)[] = [];
+  const pollRulesVersion = () => new Promise<boolean>((resolve) => pollResolvers.push(resolve));
+  const trust = { reportedRules: { version: 5, timeMs: Infinity } } as unknown as Trust;
+  const policy = new ConditionPolicy({ getNetwork: vi.fn(), pollRulesVersion }, trust, generateKey().address);
+  const observeOrder = async (timeMs: number): Promise<{ waits: boolean; pollCount: number }> => {
+    nowMs = timeMs;
+    const refreshing = policy.refreshRules([{ kind: "data", payload: encodeOperation(order) }]);
+    const waits = await Promise.race([refreshing.then(() => false), setImmediate(true)]);
+    pollResolvers.at(-1)?.(false);
+    await setImmediate();
+    return { waits, pollCount: pollResolvers.length };
+  };
+  expect(await observeOrder(0)).toEqual({ waits: true, pollCount: 1 });
+  expect(await observeOrder(10_000)).toEqual({ waits: false, pollCount: 1 });
+  expect(await observeOrder(30_000)).toEqual({ waits: false, pollCount: 2 });
+  expect(await observeOrder(600_000)).toEqual({ waits: false, pollCount: 3 });
+});
 
 test("an order needs the dead-man switch while the last one that was sent should be running", async () => {
   const { client, beforeSubmit, order, expectConditions } = await startClient(6);

@@ -54,6 +54,7 @@ export class ConditionPolicy {
   #read: Promise<unknown> | undefined;
   /** Whether an order gets its conditions even if the last node has reported older rules. */
   #hasConfirmedConditions = false;
+  /** The start of the poll that has set #hasConfirmedConditions. */
   #pollTimeMs = -Infinity;
   #poll: Promise<unknown> | undefined;
 
@@ -129,20 +130,20 @@ export class ConditionPolicy {
     return this.trust.reportedRules.version >= CONDITIONS_RULES_VERSION;
   }
 
-  /** Sets #hasConfirmedConditions, so that no single node can deny them. It returns a promise while it asks other nodes. */
+  /** Sets #hasConfirmedConditions, so that no single node can deny them. It returns a promise until a poll has a result. */
   #confirmConditions(): Promise<unknown> | undefined {
     if (this.#hasConditions()) {
       [this.#hasConfirmedConditions, this.#pollTimeMs] = [true, -Infinity];
       return undefined;
     }
-    if (performance.now() - this.#pollTimeMs >= RULES_AGE_MS_MAX) {
-      this.#pollTimeMs = performance.now();
+    const nowMs = performance.now();
+    if (nowMs - this.#pollTimeMs >= RULES_AGE_MS_MAX) {
       this.#poll ??= this.api
         .pollRulesVersion(CONDITIONS_RULES_VERSION)
-        .then((isConfirmed) => (this.#hasConfirmedConditions = isConfirmed))
+        .then((isConfirmed) => ([this.#hasConfirmedConditions, this.#pollTimeMs] = [isConfirmed, nowMs]))
         .finally(() => (this.#poll = undefined));
     }
-    return this.#poll;
+    return this.#pollTimeMs === -Infinity ? this.#poll : undefined;
   }
 
   #computeDurationMs(): number {
