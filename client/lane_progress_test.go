@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,13 +87,62 @@ func TestOneNodeCannotLowerAHighSequenceNumber(t *testing.T) {
 		f.setBehaviors(honest, honest, refusesConnections)
 		f.overstateSequencesAtFirstNode(5000)
 		claimed := laneSequences{protocol.LaneData: 5000}
-		require.Equal(t, claimed, f.sender.confirmSequences(t.Context(), f.keyAddress, claimed))
+		require.Equal(t, claimed, require.Value(f.sender.confirmSequences(t.Context(), f.keyAddress, claimed)))
 
 		f.overstateSequence(5000)
 		f.countRequests()
 		claimed[protocol.LaneData] += reportedGapLengthMax
-		require.Equal(t, claimed, f.sender.confirmSequences(t.Context(), f.keyAddress, claimed))
+		require.Equal(t, claimed, require.Value(f.sender.confirmSequences(t.Context(), f.keyAddress, claimed)))
 		require.Equal(t, 0, f.countRequests())
+	})
+}
+
+// CALL-822. With IsKeyShared, the number comes from a read of the account instead of the preflight.
+func TestCallThatEndsDuringASequencePollStoresNoNumber(t *testing.T) {
+	for _, isKeyShared := range []bool{false, true} {
+		options := TraderOptions{Confirmation: ConfirmIncluded}
+		options.IsKeyShared = isKeyShared
+		runWithTrader(t, options, func(t *testing.T, f *traderFixture) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			f.overstateSequencesAtFirstNode(5000)
+			overstate := f.alterResource
+			f.alterResource = func(request *http.Request, resource any) any {
+				if request.URL.Host != "0" && request.URL.Query().Has("fresh") && ctx.Err() == nil {
+					<-request.Context().Done()
+					time.Sleep(time.Millisecond) // The poll ends before this answer.
+				}
+				return overstate(request, resource)
+			}
+			getError := f.startCall(func() (*api.TransactionLookup, error) { return f.CancelOrder(ctx, 1) })
+			cancel()
+			time.Sleep(2 * time.Millisecond)
+			require.Equal(t, true, errors.Is(getError(), context.Canceled))
+
+			getError = f.startOperation(protocol.CancelOrder{ID: 1})
+			f.base.produceBlocks(1)
+			require.NoError(t, getError())
+			f.requireExecuted("CancelOrder")
+		})
+	}
+}
+
+// CALL-823
+func TestHighSequenceNumberWaitsForNoSecondNodeWithoutAThird(t *testing.T) {
+	runWithDelayingNodes(t, 2, func(t *testing.T, nodes *delayingNodes, f *traderFixture) {
+		nodes.frozenHost.Store(new("1"))
+		claimed, startTime := laneSequences{protocol.LaneData: 5000}, time.Now()
+		require.Equal(t, claimed, require.Value(f.sender.confirmSequences(t.Context(), f.keyAddress, claimed)))
+		require.Equal(t, 0, time.Since(startTime))
+	})
+}
+
+// CALL-824
+func TestOtherNodesCannotLowerASequenceNumberOnAnEVMChain(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		f.sender.chainID = ledger.ChainID("eip155-1337-" + strings.Repeat("11", 20))
+		claimed := laneSequences{protocol.LaneData: 5000}
+		require.Equal(t, claimed, require.Value(f.sender.confirmSequences(t.Context(), f.keyAddress, claimed)))
 	})
 }
 

@@ -79,10 +79,11 @@ func (t *Trader) readPreflight(ctx context.Context, request preflightRequest) (p
 		return result, errors.New("node returned a preflight without the requested market or ledger account")
 	case needsSequences && !result.Stale && result.LedgerAccount.Exists:
 		account := result.LedgerAccount
-		t.sender.SetAccount(ledger.Account{
-			Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion,
-			PendingSequences: t.sender.confirmSequences(ctx, t.keyAddress, account.PendingSequences),
-		})
+		sequences, err := t.sender.confirmSequences(ctx, t.keyAddress, account.PendingSequences)
+		if err != nil {
+			return result, err
+		}
+		t.sender.SetAccount(ledger.Account{Address: t.keyAddress, AuthorityVersion: account.AuthorityVersion, PendingSequences: sequences})
 	}
 	t.sender.rulesVersion.Observe(result.RulesVersion, result.Stale)
 	t.mutex.Lock()

@@ -96,7 +96,10 @@ func (s *Sender) loadAccount(ctx context.Context, base Ledger, address ledger.Ad
 	for lane, sequence := range account.Sequences {
 		account.PendingSequences[lane] = max(account.PendingSequences[lane], sequence)
 	}
-	account.Address, account.Sequences, account.PendingSequences = address, laneSequences{}, s.confirmSequences(ctx, address, account.PendingSequences)
+	account.Address, account.Sequences = address, laneSequences{}
+	if account.PendingSequences, err = s.confirmSequences(ctx, address, account.PendingSequences); err != nil {
+		return fmt.Errorf("confirm the sequence numbers of %s: %w", address, err)
+	}
 	s.storeAccount(account)
 	return nil
 }
@@ -155,7 +158,9 @@ func (s *Sender) startGapChecks(lanes []submit.Lane) {
 		_ = transport.RequestEach(s.lifetime, lanes, func(ctx context.Context, lane submit.Lane) error {
 			state, err := s.ledger.GetAccount(ctx, lane.Account)
 			if err == nil {
-				state.PendingSequences = s.confirmSequences(ctx, lane.Account, state.PendingSequences)
+				state.PendingSequences, err = s.confirmSequences(ctx, lane.Account, state.PendingSequences)
+			}
+			if err == nil {
 				s.update(func() {
 					s.accounts[lane.Account].sequences[lane.Index] = state.PendingSequences[lane.Index] // A node may have overstated it.
 					s.accounts[lane.Account].authorityVersion = state.AuthorityVersion

@@ -35,10 +35,13 @@ func (s *Sender) getKnownSequences(address ledger.Address) (sequences laneSequen
 }
 
 // confirmSequences returns claimed, which one node has reported, or else the numbers of two nodes that show a long gap below it.
-// A transaction behind that gap could not be signed again, because it stays valid. Only a claim that could leave such a gap costs reads.
-func (s *Sender) confirmSequences(ctx context.Context, address ledger.Address, claimed laneSequences) laneSequences {
-	if s.client == nil || s.client.caller.Len() == 1 || !leavesLongGap(claimed, s.getKnownSequences(address)) {
-		return claimed
+// A transaction behind that gap could not be signed again, because it stays valid. Only a claim that could leave such a gap costs reads,
+// and only if the client has two further nodes. It fails if ctx ends before the poll has a result.
+func (s *Sender) confirmSequences(ctx context.Context, address ledger.Address, claimed laneSequences) (laneSequences, error) {
+	// On an EVM chain only a gateway knows its own pending transactions, so honest nodes can contradict a true number.
+	canOverrule := s.client != nil && s.client.caller.Len() > agreeingNodeCount && !s.chainID.IsEVM()
+	if !canOverrule || !leavesLongGap(claimed, s.getKnownSequences(address)) {
+		return claimed, nil
 	}
 	var lower laneSequences
 	var acceptingCount, denyingCount int
@@ -54,8 +57,12 @@ func (s *Sender) confirmSequences(ctx context.Context, address ledger.Address, c
 		}
 		return max(acceptingCount, denyingCount) >= agreeingNodeCount
 	})
-	if denyingCount < agreeingNodeCount {
-		return claimed
+	switch {
+	case denyingCount >= agreeingNodeCount:
+		return lower, nil
+	case acceptingCount < agreeingNodeCount && ctx.Err() != nil:
+		return laneSequences{}, nodepool.GetContextError(ctx)
+	default:
+		return claimed, nil
 	}
-	return lower
 }

@@ -1,7 +1,7 @@
 # Fixes since 699c950e that caused new bugs
 
-**53 fixes caused 72 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 57 changes and 77 bugs.
-No release has any of them. 2 are open: LAST-722 and RULES-30. Where a part of another remains, its row says so.
+**55 fixes caused 76 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 59 changes and 81 bugs.
+No release has any of them. 3 are open: CALL-821, LAST-722 and RULES-30. Where a part of another remains, its row says so.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
 A fix that only left a part of its own bug is not listed. Nor is a bug that nobody traced to a fix, so the count is a lower bound. [correctness-round.md](correctness-round.md) has the earlier fixes.
@@ -15,6 +15,8 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | PAGE-7 | [PAGE-31](bugs/PAGE-31-old-tab-after-self-trade.md) | Fixed |
 | WALLET-3 | [CHECK-702](bugs/CHECK-702-memo-deposit-never-ends.md) | Fixed |
 | WEB-35 | [LAST-722](bugs/LAST-722-long-gap-ends-a-cancel.md) | Narrowed, and open |
+| LAST-711 | [CALL-820](bugs/CALL-820-silent-node-stalls-orders.md), [CALL-821](bugs/CALL-821-unused-node-claims-newer-rules.md) | CALL-820 is fixed, except for a client's first poll. CALL-821 is open |
+| LAST-722 | [CALL-823](bugs/CALL-823-cancel-waits-for-a-useless-poll.md), [CALL-824](bugs/CALL-824-honest-nodes-lower-a-sequence-number.md) | Fixed, except for a first call with one answering node of three |
 | STREAM-4 | [CLIENT-600](bugs/CLIENT-600-no-probes-after-silence.md), [CLIENT-601](bugs/CLIENT-601-order-waits-for-frozen-handshake.md) | Fixed, except for one read of CLIENT-600 |
 | READ-6 | [READ-30](bugs/READ-30-outcome-with-payout-and-open-order.md) | Fixed |
 | STREAM-6 | [READ-31](bugs/READ-31-two-last-statements.md) | Fixed |

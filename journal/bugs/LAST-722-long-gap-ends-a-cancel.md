@@ -18,6 +18,7 @@ Two that show such a gap replace the number, and two that do not confirm it.
 **Cost.** A process's first call with a key that has sent thousands of transactions makes up to four further reads, and waits for two of them, for at most a second. Later calls and new keys make none.
 
 **What remains.** With one honest and one dishonest answer, the client cannot tell which is true, and keeps its selected node's. The open calls then end as unconfirmed, and a repeated cancel executes in the next block.
+The same holds on an EVM chain, where no node is asked ([CALL-824](CALL-824-honest-nodes-lower-a-sequence-number.md)).
 
 **Tests.** `TestCancelIsSignedWithTheNumberOfTwoNodesThatContradictALongGap`, `TestOneNodeCannotLowerAHighSequenceNumber` and `sequence-poll.test.ts`. `TestExpectedFailureCancelSurvivesALongFalseGapWithOneHonestNode` holds the remainder.
 

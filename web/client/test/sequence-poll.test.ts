@@ -1,5 +1,6 @@
 import { expect, onTestFinished, test, vi } from "vitest";
 import { decodeRecord } from "../src/delivery/record.js";
+import { generateKey } from "../src/ledger/key.js";
 import { FakeLedger } from "./fake-ledger.js";
 import { createClient, startFakeNode } from "./fake-node.js";
 
@@ -26,4 +27,18 @@ test.each([
   const client = createClient(nodes);
   const { record } = await client.submitOperations({ kind: "cancel_order", id: 1n });
   expect(decodeRecord(record, client.address).sequence).toBe(expected);
+});
+
+// CALL-823 and CALL-824
+test.each([
+  { reason: "with two nodes", sequences: [5000, 0], chainId: "kaldera-test" },
+  { reason: "on an EVM chain", sequences: [5000, 0, 0], chainId: `eip155-1337-${"11".repeat(20)}` },
+])("$reason, no other node is asked for a sequence number", async ({ sequences, chainId }) => {
+  const nodes = await Promise.all(
+    sequences.map((sequence) => startFakeNode(() => ({ exists: true, pending_sequences: [sequence, sequence] }))),
+  );
+  const gapCheck = { getKnownSequence: () => 0, lengthMax: 1000, loadTarget: async () => ({ chainId }) };
+  const account = await createClient(nodes).api.getLedgerAccount(generateKey().address, { gapCheck });
+  expect(account.pending_sequences).toEqual([5000, 5000]);
+  expect(nodes[1].requests.filter(({ search }) => search.includes("fresh"))).toEqual([]);
 });

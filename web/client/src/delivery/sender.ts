@@ -215,9 +215,10 @@ export class TransactionSender implements LaneFiller {
     const previous = this.#account;
     const getKnownSequence = (lane: number): number =>
       this.tracker.machine.getNextSequence(lane, previous?.pending_sequences[lane] ?? 0);
+    const gapCheck = { getKnownSequence, lengthMax: GAP_LENGTH_MAX, loadTarget: this.options.loadTarget };
     if (isFresh) this.#account = undefined;
     this.#account = await retryDeclinedRead(this.options, () =>
-      fetchSenderAccount(this.api, this.signer.address, isFresh, { getKnownSequence, lengthMax: GAP_LENGTH_MAX }),
+      fetchSenderAccount(this.api, this.signer.address, isFresh, gapCheck),
     );
     return this.#account;
   }

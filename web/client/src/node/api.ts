@@ -1,5 +1,6 @@
 import { FINALITY_DEPTH } from "../proof/header.js";
 import { ExchangeError, NetworkError } from "../errors.js";
+import { isEvmChainId } from "../ledger/address.js";
 import type * as wire from "../wire/index.js";
 import { isBehind, type NodePool } from "./pool.js";
 
@@ -45,6 +46,7 @@ interface LedgerAccountQuery {
 export interface GapCheck {
   getKnownSequence: (lane: number) => number;
   lengthMax: number;
+  loadTarget: () => Promise<{ chainId: string }>;
 }
 
 /** The item type of each list of an account. */
@@ -213,10 +215,12 @@ export class NodeApi {
   async getLedgerAccount(address: string, { fresh, gapCheck }: LedgerAccountQuery = {}): Promise<wire.LedgerAccount> {
     const path = formatPath("ledger", "accounts", address);
     const account = await this.#pool.get<wire.LedgerAccount>(path + (fresh ? "?fresh=true" : ""));
-    if (!gapCheck || !account.exists || this.#pool.nodeCount === 1) return account;
+    if (!gapCheck || !account.exists || this.#pool.nodeCount <= AGREEING_NODE_COUNT) return account;
     const leavesLongGap = (actual: number[]): boolean =>
       account.pending_sequences.some((sequence, lane) => sequence - (actual[lane] ?? 0) > gapCheck.lengthMax);
     if (!leavesLongGap(account.pending_sequences.map((_, lane) => gapCheck.getKnownSequence(lane)))) return account;
+    // On an EVM chain only a gateway knows its own pending transactions, so honest nodes can contradict a true number.
+    if (isEvmChainId((await gapCheck.loadTarget()).chainId)) return account;
     const denials: number[][] = [];
     let acceptingCount = 0;
     // A node's own view can lack what another node has forwarded.
