@@ -1,7 +1,7 @@
 # Fixes since 699c950e that caused new bugs
 
-**55 fixes caused 76 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 59 changes and 81 bugs.
-No release has any of them. 3 are open: CALL-821, LAST-722 and RULES-30. Where a part of another remains, its row says so.
+**57 fixes caused 79 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 61 changes and 84 bugs.
+No release has any of them. 6 are open: LAST-722, RULES-30, NODE-820, CALL-821, ROLE-810 and ROLE-811. Where a part of another remains, its row says so.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
 A fix that only left a part of its own bug is not listed. Nor is a bug that nobody traced to a fix, so the count is a lower bound. [correctness-round.md](correctness-round.md) has the earlier fixes.
@@ -15,8 +15,8 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | PAGE-7 | [PAGE-31](bugs/PAGE-31-old-tab-after-self-trade.md) | Fixed |
 | WALLET-3 | [CHECK-702](bugs/CHECK-702-memo-deposit-never-ends.md) | Fixed |
 | WEB-35 | [LAST-722](bugs/LAST-722-long-gap-ends-a-cancel.md) | Narrowed, and open |
-| LAST-711 | [CALL-820](bugs/CALL-820-silent-node-stalls-orders.md), [CALL-821](bugs/CALL-821-unused-node-claims-newer-rules.md) | CALL-820 is fixed, except for a client's first poll. CALL-821 is open |
-| LAST-722 | [CALL-823](bugs/CALL-823-cancel-waits-for-a-useless-poll.md), [CALL-824](bugs/CALL-824-honest-nodes-lower-a-sequence-number.md) | Fixed, except for a first call with one answering node of three |
+| LAST-711 | [CALL-820](bugs/CALL-820-silent-node-stalls-orders.md), [CALL-821](bugs/CALL-821-unused-node-claims-newer-rules.md) | CALL-820 is fixed, and CALL-821 open. |
+| LAST-722 | [CALL-823](bugs/CALL-823-cancel-waits-for-a-useless-poll.md), [CALL-824](bugs/CALL-824-honest-nodes-lower-a-sequence-number.md) | Fixed |
 | STREAM-4 | [CLIENT-600](bugs/CLIENT-600-no-probes-after-silence.md), [CLIENT-601](bugs/CLIENT-601-order-waits-for-frozen-handshake.md) | Fixed, except for one read of CLIENT-600 |
 | READ-6 | [READ-30](bugs/READ-30-outcome-with-payout-and-open-order.md) | Fixed |
 | STREAM-6 | [READ-31](bugs/READ-31-two-last-statements.md) | Fixed |
@@ -30,13 +30,15 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | KNOWN-15 | [PUSH-700](bugs/PUSH-700-unregistered-node-halts-signer.md) | Reverted |
 | NODE-401 | [PUSH-701](bugs/PUSH-701-gateways-alternate-between-mirrors.md) | Reverted |
 | TABLE-700 | [LAST-720](bugs/LAST-720-restarted-node-reports-stall-early.md) | Fixed |
+| TABLE-700, second fix | [NODE-820](bugs/NODE-820-restart-in-a-stall-blocks-cancels.md) | Narrowed, and open |
 | NODE-82: the provisional state | [A node deleted the only proof of a loss](bugs/NODE-82-live-peers-supply-abandoned-blocks.md) | Reverted |
 | REPLICA-14, second fix | [An unelected node never caught up](bugs/REPLICA-14-restarted-node-misses-loss.md) | Fixed |
 | REPLICA-14, third fix | [A node with lost blocks stayed live](bugs/REPLICA-14-restarted-node-misses-loss.md) | Fixed once an endpoint answers |
 | REPLICA-6 | [REPLICA-33](bugs/REPLICA-33-handover-without-approvals.md) | Fixed, except for a holder of both producer keys |
 | OPS-300: one custody account | [LEDGER-300](bugs/LEDGER-300-imitated-batches-exclude-transfers.md), [LEDGER-301](bugs/LEDGER-301-export-displaces-running-successor.md), [LEDGER-302](bugs/LEDGER-302-stale-priority-metric.md), [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) | Fixed. LEDGER-303's row lists what the audit still cannot know. |
 | OPS-302 | [ROLE-700](bugs/ROLE-700-successor-has-no-share.md), [OPS-800](bugs/OPS-800-closed-exchange-regains-the-role.md) | Fixed, except that a resume after a theft needs `--witness` |
-| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md) | Fixed, except for a key that was used under 0.5.0 |
+| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md), ROLE-811 | ROLE-800 is fixed, and ROLE-811 open. |
+| ROLE-800 | ROLE-810 | Open |
 | ROLE-700 | [SHARE-700](bugs/SHARE-700-older-claimant-stops-the-start.md), [SHARE-701](bugs/SHARE-701-spare-key-confirms-a-backup.md) | Fixed by a partial revert |
 | KNOWN-18: the rotation | [LAST-701](bugs/LAST-701-orders-use-a-cancels-turns.md) | Fixed |
 | TOOL-12 | [TOOL-30](bugs/TOOL-30-damaged-description-stops-restore.md) | Fixed |
