@@ -37,8 +37,8 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | REPLICA-6 | [REPLICA-33](bugs/REPLICA-33-handover-without-approvals.md) | Fixed, except for a holder of both producer keys |
 | OPS-300: one custody account | [LEDGER-300](bugs/LEDGER-300-imitated-batches-exclude-transfers.md), [LEDGER-301](bugs/LEDGER-301-export-displaces-running-successor.md), [LEDGER-302](bugs/LEDGER-302-stale-priority-metric.md), [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) | Fixed. LEDGER-303's row lists what the audit still cannot know. |
 | OPS-302 | [ROLE-700](bugs/ROLE-700-successor-has-no-share.md), [OPS-800](bugs/OPS-800-closed-exchange-regains-the-role.md) | Fixed, except that a resume after a theft needs `--witness` |
-| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md), ROLE-811 | ROLE-800 is fixed, and ROLE-811 open. |
-| ROLE-800 | ROLE-810 | Open |
+| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md), [ROLE-811](bugs/ROLE-811-key-used-before-the-upgrade.md) | The first is fixed, and the second is open |
+| ROLE-800 | [ROLE-810](bugs/ROLE-810-replicas-disagree-on-custody.md) | Open |
 | ROLE-700 | [SHARE-700](bugs/SHARE-700-older-claimant-stops-the-start.md), [SHARE-701](bugs/SHARE-701-spare-key-confirms-a-backup.md) | Fixed by a partial revert |
 | KNOWN-18: the rotation | [LAST-701](bugs/LAST-701-orders-use-a-cancels-turns.md) | Fixed |
 | TOOL-12 | [TOOL-30](bugs/TOOL-30-damaged-description-stops-restore.md) | Fixed |

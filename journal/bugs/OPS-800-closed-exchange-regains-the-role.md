@@ -9,5 +9,5 @@
 - **Cost:** The change is not final: the former signers can take the role back, which they had kept before. After a closing beside a hostile claimant from before the upgrade, the export can ask for `--witness`.
   Without that flag, such a claimant can confirm a backup from between the closing and the next launch, if no node or mirror objects. Before, the former signers, who have no bond, could confirm it.
 - **What remains:** A third spare key still takes the role from such a successor, as it did from the closed exchange.
-  Rules version 5 refunds no late deposit, so one payout to the closed custody returns the role to it until its nodes have been stopped for a day (ROLE-801, seen on real processes). `--witness` prevents all of this, and the upgrade steps now say what to compare.
+  Rules version 5 refunds no late deposit, so one payout to the closed custody returns the role to it until its nodes have been stopped for a day ([ROLE-801](ROLE-801-late-payout-returns-the-role.md)). `--witness` prevents all of this, and the upgrade steps now say what to compare.
 - **Test:** `TestClaimantTakesTheCustodyRoleOnceItsPredecessorHasFinishedClosing`.

@@ -6,4 +6,6 @@
 
 **Cause:** Those rules refund no late deposit, so the closed account is not empty. It keeps the role until its nodes have been stopped for a day.
 
-**State:** Open, in the row of [OPS-300](OPS-300-former-custody-keeps-its-role.md). The upgrade steps ask for `--witness` in that history.
+**State:** Open. The upgrade steps ask for `--witness` in that history.
+
+**Test:** `TestExpectedFailureSuccessorKeepsTheCustodyRoleAfterALateDepositToItsPredecessor`.

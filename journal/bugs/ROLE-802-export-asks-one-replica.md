@@ -6,4 +6,9 @@
 
 **Cause:** `genesis export` checks only the replica that it asks.
 
-**State:** Open, in the row of [OPS-300](OPS-300-former-custody-keeps-its-role.md).
+**State:** Open.
+
+**Rejected, by reading:** Asking every URL of `/v1/replicas`: the replicas of a first start or a restore announce none, so the usual ledger would not be checked.
+Asking the leader: another replica can collect a resume's reports. A fix needs a new request between replicas, and a later start could still omit the flag.
+
+**Test:** `TestExpectedFailureExportAfterATheftRequiresTheWitnessOnEveryReplica`.

@@ -115,6 +115,9 @@ func (s *ReplicaSet) ReplaceDisk(index int) {
 	require.NoError(s.t, keyfile.Save(filepath.Join(s.Directories[index], datadir.ProducerKeyFileName), key))
 }
 
+// SetWitness sets Config.Witness for the replicas that start afterwards.
+func (s *ReplicaSet) SetWitness(address ledger.Address) { s.config.Witness = address }
+
 // Start starts the given replicas and does not wait for them.
 func (s *ReplicaSet) Start(indexes ...int) {
 	s.isClockStopped.Store(false)

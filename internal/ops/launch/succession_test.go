@@ -12,6 +12,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/fileio/fileiotest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -76,22 +77,28 @@ func TestExportTakesPriorityOnlyFromTheExportedExchange(t *testing.T) {
 	require.NoError(t, completeExport(bob))
 }
 
-// OPS-300. Without --witness, the thieves would keep the say in a resume after the relaunch.
-func TestExportAfterATheftHandsOverASpareAddressOnlyOnceItIsTheWitness(t *testing.T) {
-	spareKey, directory := ledger.NewPrivateKey(ledger.Seed{2}), t.TempDir()
+var successorKey = ledger.NewPrivateKey(ledger.Seed{2})
+
+// initLedgerWithSpare returns the directory of a new ledger whose priority accounts are those of custodyKey and successorKey.
+func initLedgerWithSpare(t *testing.T) string {
+	directory := t.TempDir()
 	require.NoError(t, service.Init(directory, &ledgersim.Genesis{
 		Version: ledgersim.GenesisFormatVersion, ChainID: testChainID, ProducerKey: replaytest.ProducerKey().PublicKey(),
 		Coins: []ledger.Coin{{Symbol: "COIN", Decimals: 3}, {Symbol: "USD", Decimals: 3}},
 		Accounts: []ledgersim.GenesisAccount{
 			{Address: alice, Balances: []uint64{0, 100}},
 			{Address: custodyKey.Address(), Balances: []uint64{0}, IsPriority: true},
-			{Address: spareKey.Address(), Balances: []uint64{0}, IsPriority: true},
+			{Address: successorKey.Address(), Balances: []uint64{0}, IsPriority: true},
 			{Address: bob, Balances: []uint64{100}},
 		},
 	}, service.InitOptions{ProducerKey: replaytest.ProducerKey()}))
-	config := service.Config{IsManual: true, StepGapMax: ledgertest.StepGapMax, WatermarkDirectory: fileiotest.NewMemoryDirectory(t)}
-	f := (&launchFixture{Server: ledgertest.Open(t, directory, config)}).resetInputs(t)
-	entry := require.Value(NewEntry(&newTestEntry(t, 2).KeyProof, spareKey.Address(), "5000", replaytest.OwnerKey(2)))
+	return directory
+}
+
+// launchAndRobExchange returns a function that exports the robbed exchange to the account of successorKey through client.
+func (f *launchFixture) launchAndRobExchange() func(client ledgerapi.Client, isDryRun bool) (*Summary, error) {
+	t := f.t
+	entry := require.Value(NewEntry(&newTestEntry(t, 2).KeyProof, successorKey.Address(), "5000", replaytest.OwnerKey(2)))
 	f.tokens[0] = protocol.Allocation{Owner: entry.Owner, Balances: []uint64{0, 0, 5_000_000, 0, 0}}
 	halted := require.Value(f.assemble()).Genesis
 	require.Equal(t, ledger.SubmitAccepted, f.submitPayment(bob, custodyKey.Address(), replaytest.TraderKey(1)))
@@ -100,22 +107,30 @@ func TestExportAfterATheftHandsOverASpareAddressOnlyOnceItIsTheWitness(t *testin
 	for range 1 + ledger.FinalityDepth {
 		require.Value(f.Step())
 	}
-	exportGenesis := func(isDryRun bool) (*Summary, error) {
-		f.options.Ledger, f.options.Entries, f.options.CustodyKey, f.options.IsDryRun = f.Client, []*Entry{entry}, spareKey, isDryRun
+	return func(client ledgerapi.Client, isDryRun bool) (*Summary, error) {
+		f.options.Ledger, f.options.Entries, f.options.CustodyKey, f.options.IsDryRun = client, []*Entry{entry}, successorKey, isDryRun
 		f.options.Parameters[protocol.SignersMin] = 1
 		return f.runWithBlocks(func() (*Summary, error) { return Export(t.Context(), &f.options, halted) })
 	}
+}
 
-	require.Equal(t, false, require.Value(exportGenesis(true)).HasCustodyPriority)
-	_, err := exportGenesis(false)
-	require.ErrorContains(t, err, "--witness "+spareKey.Address().String())
-	require.Equal(t, 0, require.Value(f.Client.GetAccount(t.Context(), spareKey.Address())).AuthorityVersion)
+// OPS-300. Without --witness, the thieves would keep the say in a resume after the relaunch.
+func TestExportAfterATheftHandsOverASpareAddressOnlyOnceItIsTheWitness(t *testing.T) {
+	directory := initLedgerWithSpare(t)
+	config := service.Config{IsManual: true, StepGapMax: ledgertest.StepGapMax, WatermarkDirectory: fileiotest.NewMemoryDirectory(t)}
+	f := (&launchFixture{Server: ledgertest.Open(t, directory, config)}).resetInputs(t)
+	exportGenesis := f.launchAndRobExchange()
+
+	require.Equal(t, false, require.Value(exportGenesis(f.Client, true)).HasCustodyPriority)
+	_, err := exportGenesis(f.Client, false)
+	require.ErrorContains(t, err, "--witness "+successorKey.Address().String())
+	require.Equal(t, 0, require.Value(f.Client.GetAccount(t.Context(), successorKey.Address())).AuthorityVersion)
 
 	require.NoError(t, f.Close())
-	config.Witness = spareKey.Address()
+	config.Witness = successorKey.Address()
 	f.Server = ledgertest.Open(t, directory, config)
-	require.Equal(t, true, require.Value(exportGenesis(false)).HasCustodyPriority)
-	require.Equal(t, spareKey.Address(), require.Value(f.Client.GetDetails(t.Context())).Custody)
+	require.Equal(t, true, require.Value(exportGenesis(f.Client, false)).HasCustodyPriority)
+	require.Equal(t, successorKey.Address(), require.Value(f.Client.GetDetails(t.Context())).Custody)
 }
 
 func TestSuccessorTakesPriorityBeforeItNeedsTransferSlots(t *testing.T) {
