@@ -21,11 +21,13 @@ const (
 	// urgentBytesMax more are open only to cancels, withdrawals and no-ops.
 	urgentBytesMax = 32 << 10
 	// bundleBytesMax leaves room for the encoding of the call.
-	bundleBytesMax = inputBytesMax - 128
+	bundleBytesMax = inputBytesMax - callOverheadBytes
 	// calldataByteGas exceeds the floor price of a byte, which is 40 gas under EIP-7623 and 64 under the Amsterdam rules. A lower
 	// gas limit makes a transaction invalid, and a higher one costs nothing.
 	calldataByteGas = 80
 	bundleBaseGas   = params.TxGas + 10_000
+	// callOverheadBytes bounds what the encoding of postBundle adds to a bundle.
+	callOverheadBytes = 128
 )
 
 // The classes of a bundled transaction, in the order of posting. Traders cannot crowd out a signer's heartbeats and posts.
@@ -45,6 +47,8 @@ type bundleEntry struct {
 	// admissionIndex orders the entries, and admissionHeight is the head at that time.
 	admissionIndex, admissionHeight uint64
 	isPosted                        bool
+	// nonce is that of the EVM transaction that has posted the entry.
+	nonce uint64
 }
 
 // bundlePool holds each transaction until a block includes it, or for ledger.GapBlocksMax blocks.
@@ -177,8 +181,9 @@ func (p *bundlePool) pruneEntries(view *store.View) {
 	}
 }
 
-// listUnposted returns the entries to post, by class and then by admission, but each after its predecessor in the lane.
-func (p *bundlePool) listUnposted(view *store.View) []*bundleEntry {
+// listUnposted returns the entries to post, by class and then by admission, but each after its predecessor in the lane. A lane
+// ends before an unposted entry that exceeds entryBytesMax.
+func (p *bundlePool) listUnposted(view *store.View, entryBytesMax int) []*bundleEntry {
 	type rankedEntry struct {
 		*bundleEntry
 		class int
@@ -189,6 +194,9 @@ func (p *bundlePool) listUnposted(view *store.View) []*bundleEntry {
 		var last rankedEntry
 		for sequence := view.GetSequence(lane); entries[sequence] != nil; sequence++ {
 			if entry := entries[sequence]; !entry.isPosted {
+				if entry.paddedBytes > entryBytesMax {
+					break
+				}
 				last = rankedEntry{entry, max(last.class, entry.class), max(last.index, entry.admissionIndex)}
 				ranked = append(ranked, last)
 			}
@@ -204,29 +212,57 @@ func (p *bundlePool) listUnposted(view *store.View) []*bundleEntry {
 	return unposted
 }
 
-// PostBundles sends every transaction whose predecessors are executed or posted.
+// resetCancelled marks the entries of the bundles with nonces as unposted, and their successors, which derivation skips without them.
+func (p *bundlePool) resetCancelled(nonces []uint64) {
+	for _, entries := range p.lanes {
+		for sequence, entry := range entries {
+			for isCancelled := entry.isPosted && slices.Contains(nonces, entry.nonce); isCancelled && entries[sequence] != nil; sequence++ {
+				entries[sequence].isPosted = false
+			}
+		}
+	}
+}
+
+// computeBundleBytes returns the size of the largest bundle whose gas limit is at most gasMax.
+func computeBundleBytes(gasMax uint64) int {
+	return int(min((gasMax-min(gasMax, bundleBaseGas))/calldataByteGas, inputBytesMax)) - callOverheadBytes
+}
+
+// PostBundles sends every transaction whose predecessors are executed or posted, and that the endpoint's fee limit admits.
 func (r *Relay) PostBundles(ctx context.Context) error {
 	var unposted []*bundleEntry
-	if err := r.readPools(func(view *store.View) { unposted = r.bundles.listUnposted(view) }); err != nil {
+	if err := r.readPools(func(view *store.View) { unposted = r.bundles.listUnposted(view, bundleBytesMax) }); err != nil {
 		return err
 	}
 	if len(unposted) == 0 && r.bundleWallet.IsIdle() {
 		return nil
 	}
 	err := errors.Join(r.bundleWallet.RepeatMissing(ctx), r.bundleWallet.UpdateFees(ctx, r.store.Deployment.BlocksPerHeight))
+	cancelled, cancelErr := r.bundleWallet.CancelExcludedCalls(ctx)
+	err = errors.Join(err, cancelErr, r.readPools(func(view *store.View) {
+		r.bundles.resetCancelled(cancelled)
+		unposted = r.bundles.listUnposted(view, computeBundleBytes(r.bundleWallet.GetGasMax()))
+	}))
 	for err == nil && len(unposted) > 0 {
 		var bundle []byte
-		count, paddedBytes := 0, 0
-		for ; count < len(unposted) && paddedBytes+unposted[count].paddedBytes <= bundleBytesMax; count++ {
+		// Half of the gas leaves room for a rise of the base fee. Only a single transaction may take more.
+		count, paddedBytes, bytesMax := 0, 0, max(computeBundleBytes(r.bundleWallet.GetGasMax()/2), unposted[0].paddedBytes)
+		for ; count < len(unposted) && paddedBytes+unposted[count].paddedBytes <= bytesMax; count++ {
 			bundle, paddedBytes = append(bundle, unposted[count].encoded...), paddedBytes+unposted[count].paddedBytes
 		}
 		input := contracts.Custody.EncodeCall("postBundle", append(bundle, make([]byte, paddedBytes-len(bundle))...))
 		sent, sendErr := r.bundleWallet.SendCall(ctx, &r.custody, bundleBaseGas+calldataByteGas*uint64(len(input)), input)
+		if sent == nil {
+			return sendErr
+		}
 		r.mutex.Lock()
 		for _, entry := range unposted[:count] {
-			entry.isPosted = sent != nil
+			entry.isPosted, entry.nonce = true, sent.Nonce()
 		}
 		r.mutex.Unlock()
+		if sent.Gas() > r.bundleWallet.GetGasMax() { // Its refusal has shown the limit, so the next run cancels it.
+			return sendErr
+		}
 		unposted, err = unposted[count:], sendErr
 	}
 	return err

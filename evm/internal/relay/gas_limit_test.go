@@ -38,8 +38,8 @@ func (f *fixture) getNextBaseFee() *big.Int {
 func (f *fixture) mineWithFillers(transactions []*types.Transaction, fillerGas uint64) {
 	f.t.Helper()
 	count := len(transactions)
-	for range 2 {
-		transactions = append(transactions, require.Value(f.Wallets[3].SignCall(f.t.Context(), nil, fillerGas/2, []byte{byte(vm.INVALID)})))
+	for range 4 {
+		transactions = append(transactions, require.Value(f.Wallets[3].SignCall(f.t.Context(), nil, fillerGas/4, []byte{byte(vm.INVALID)})))
 	}
 	for _, receipt := range f.MineTransactions(transactions...)[:count] {
 		require.Equal(f.t, types.ReceiptStatusSuccessful, receipt.Status)
@@ -47,19 +47,26 @@ func (f *fixture) mineWithFillers(transactions []*types.Transaction, fillerGas u
 	f.deriveBlocks()
 }
 
-// runAtBaseFee lets relay 0 send for blockCount blocks, which keep the base fee from falling and have each transaction that pays it.
+// mineAtBaseFee appends a block that keeps the base fee from falling, and returns the pending transactions that have paid it.
+func (f *fixture) mineAtBaseFee() []*types.Transaction {
+	f.t.Helper()
+	slices.SortFunc(f.pending, func(a, b *types.Transaction) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
+	count := 0
+	for count < len(f.pending) && f.pending[count].GasFeeCap().Cmp(f.getNextBaseFee()) >= 0 {
+		count++
+	}
+	included := slices.Clone(f.pending[:count])
+	f.pending = f.pending[count:]
+	f.mineWithFillers(included, f.Head().GasLimit/2)
+	return included
+}
+
+// runAtBaseFee lets relay 0 send batches for blockCount blocks.
 func (f *fixture) runAtBaseFee(blockCount int) {
 	f.t.Helper()
 	for range blockCount {
 		f.runTurns(0)
-		slices.SortFunc(f.pending, func(a, b *types.Transaction) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
-		count := 0
-		for count < len(f.pending) && f.pending[count].GasFeeCap().Cmp(f.getNextBaseFee()) >= 0 {
-			count++
-		}
-		included := slices.Clone(f.pending[:count])
-		f.pending = f.pending[count:]
-		f.mineWithFillers(included, f.Head().GasLimit/2)
+		f.mineAtBaseFee()
 	}
 }
 

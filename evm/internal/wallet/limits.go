@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 )
 
 const (
@@ -42,6 +44,43 @@ func (w *Wallet) getPriceMax(gasLimit uint64) uint64 {
 		return w.Fees.Cap
 	}
 	return uint64(math.Min(float64(w.Fees.Cap), w.limits.feeMax/float64(gasLimit)))
+}
+
+// GetGasMax returns the highest gas limit with which the endpoint's fee limit admits the base fee and the least tip. It is
+// unbounded until a refusal has shown that limit, and while Fees.Cap excludes that price for every gas limit.
+func (w *Wallet) GetGasMax() uint64 {
+	if w.market == nil || w.limits.feeMax == 0 {
+		return math.MaxUint64
+	}
+	price := w.market.baseFee + w.limits.tipMin
+	if price == 0 || price > w.Fees.Cap {
+		return math.MaxUint64
+	}
+	return uint64(math.Min(w.limits.feeMax/float64(price), math.MaxUint32))
+}
+
+// CancelExcludedCalls cancels each pending transaction above GetGasMax, which blocks all later ones, and returns their nonces.
+func (w *Wallet) CancelExcludedCalls(ctx context.Context) (nonces []uint64, err error) {
+	gasMax := max(w.GetGasMax(), params.TxGas)
+	excluded := slices.DeleteFunc(slices.Clone(w.unfinalized), func(sent *sentTransaction) bool { return sent.Gas() <= gasMax })
+	if len(excluded) == 0 {
+		return nil, nil
+	}
+	nextNonce, err := w.endpoint.NonceAt(ctx, w.Address, nil)
+	if err != nil {
+		return nil, fmt.Errorf("load the nonce of %s: %w", w.Address, err)
+	}
+	for _, sent := range excluded {
+		if sent.Nonce() < nextNonce {
+			continue
+		}
+		if isReplaced, err := w.CancelCall(ctx, sent.Nonce()); err != nil {
+			return nonces, err
+		} else if isReplaced {
+			nonces = append(nonces, sent.Nonce())
+		}
+	}
+	return nonces, nil
 }
 
 // fitFeeLimit returns call, or a model of its replacement if the endpoint's fee limit keeps it below the market's price.
