@@ -537,3 +537,39 @@ func TestTraderStreamOverAWebSocket(t *testing.T) {
 	require.Equal(t, websocket.StatusProtocolError, websocket.CloseStatus(err))
 	require.ErrorContains(t, err, "request kind is 9")
 }
+
+// keepTransactionsQueued connects to a ledger whose mempool is full, and waits for the sessions' next heartbeat.
+func (n *steppedNode) keepTransactionsQueued() {
+	n.base.code.Store(ledger.SubmitMempoolFull)
+	n.server.HandleLedgerConnect()
+	time.Sleep(n.server.traders.hub.GetHeartbeat())
+}
+
+// CORE-802: until the gateway has its first block, an update names the node's own head, which the forwarder has not seen.
+func TestStreamReportsNoQueuedAtAHeadThatTheForwarderLacks(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s, order := n.openSession(t), signSellerAsk(0)
+		s.submit(traderstream.FlagMempool, order)
+		time.Sleep(2 * ledgerRoundTrip)
+		s.expectStatements("0:mempool")
+		block := n.ApplyBlock(ledger.IncludedTransaction{Transaction: order.Transaction})
+		time.Sleep(2 * viewLifetime)
+		require.Equal(t, block.BlockHash, n.server.getSessionView().AsOf.BlockHash)
+		n.keepTransactionsQueued()
+		s.expectStatements("")
+		n.server.PublishBlock(block)
+		s.expectStatements("0:included")
+	})
+}
+
+func TestStreamRevokesMempoolAfterANewLedgerConnection(t *testing.T) {
+	runWithSteppedNode(t, func(t *testing.T, n *steppedNode) {
+		s := n.openSession(t)
+		n.publishSigned()
+		s.submit(traderstream.FlagMempool, signSellerAsk(0))
+		time.Sleep(2 * ledgerRoundTrip)
+		s.expectStatements("0:mempool")
+		n.keepTransactionsQueued()
+		s.expectStatements("0:queued")
+	})
+}

@@ -195,7 +195,7 @@ func (b *updateBuilder) refreshUnsettled(current *transactionWait, state forward
 	switch isInMempool := state.Stage == api.StageMempool && !current.needsJSON; {
 	case current.sentKind == traderstream.StatementIncluded && current.needsJSON && b.replaceInclusion(current):
 	case current.sentKind == traderstream.StatementIncluded,
-		current.sentKind == traderstream.StatementMempool && state.Stage == api.StageQueued:
+		current.sentKind == traderstream.StatementMempool && state.Stage == api.StageQueued && b.isAbsentAtHead(current):
 		b.addStatement(current, traderstream.Statement{Kind: traderstream.StatementQueued})
 		b.reportChange(current) // The statement that follows the revocation may be ready.
 	case current.json != nil:
@@ -206,6 +206,17 @@ func (b *updateBuilder) refreshUnsettled(current *transactionWait, state forward
 			current.isInUnreported, b.unreported = true, append(b.unreported, current)
 		}
 	}
+}
+
+// isAbsentAtHead reports whether the view shows that its blocks that are not final omit the transaction. The forwarder's stage does not:
+// it lags the node's own head, which the view names while Branch is empty, and it precedes the view at a fork.
+func (b *updateBuilder) isAbsentAtHead(current *transactionWait) bool {
+	for height := b.view.Head.Height; height > b.view.FinalHeight && !b.view.GetBlockHash(height).IsZero(); height-- {
+		if _, found := b.view.Find(current.transaction.ID, height); found {
+			return false
+		}
+	}
+	return !b.view.Head.IsZero()
 }
 
 // countPending counts a transaction as omitted if the mempool had it before the head's parent arrived, or has no room for it.
