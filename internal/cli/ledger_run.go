@@ -141,7 +141,7 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.Uint64Var(&settings.FaucetAmount, "faucet-amount", service.DefaultFaucetAmount,
 		"whole units of each coin that the faucet pays")
 	flags.StringSliceVar(&settings.Membership.Addresses, "replicas", nil,
-		"`host:port` at which each of 3 or 5 replicas accepts the others; the same list on all (default: one replica)")
+		"`host:port` at which each of 3 to 5 replicas accepts the others; the same list on all (default: one replica)")
 	flags.IntVar(&settings.Membership.Index, "replica-index", 0, "`index` of this replica in --replicas, from 0")
 	flags.StringVar(&replicaListenAddress, "replica-listen", "",
 		"`host:port` to bind for the other replicas (default: this replica's own address)")
@@ -160,7 +160,7 @@ func bindReplicaAddress(command *cobra.Command, membership *replication.Membersh
 	if membership.IsSingle() && !command.Flags().Changed("join") {
 		// An empty shell variable must not start a second producer.
 		if command.Flags().Changed("replicas") || listenAddress != "" {
-			return fmt.Errorf("--replicas has %d addresses, expected 3 or 5", len(membership.Addresses))
+			return fmt.Errorf("--replicas has %d addresses, expected 3 to 5", len(membership.Addresses))
 		}
 		return nil
 	}

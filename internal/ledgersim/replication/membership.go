@@ -57,7 +57,7 @@ func IsAddress(address string) bool {
 	return err == nil && port != 0 && host != "" && !strings.ContainsAny(host, " /@") && len(address) <= addressBytesMax
 }
 
-// ValidateReplicaCount returns an error unless a ledger can start with count replicas.
+// ValidateReplicaCount returns an error unless a devnet or a scenario can have count replicas.
 func ValidateReplicaCount(count int) error {
 	if count != 1 && count != 3 && count != 5 {
 		return fmt.Errorf("the number of ledger replicas is %d, expected 1, 3 or 5", count)
@@ -85,7 +85,10 @@ func (m Membership) Validate() error {
 	if m.Index < 0 || m.Index >= count {
 		return fmt.Errorf("replica index is %d, expected 0 to %d", m.Index, count-1)
 	}
-	return ValidateReplicaCount(count)
+	if count == 2 || count > 5 { // A restore lists the present replicas, of which a change can have left four.
+		return fmt.Errorf("the number of ledger replicas is %d, expected 1 or 3 to 5", count)
+	}
+	return nil
 }
 
 // ListContacts returns the addresses of the other replicas that m names.

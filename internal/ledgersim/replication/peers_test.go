@@ -36,7 +36,8 @@ func TestOnlyAHolderOfTheProducerKeyWithTheSameMembershipIsServed(t *testing.T) 
 
 func TestInvalidMembershipIsRefused(t *testing.T) {
 	for expected, membership := range map[string]Membership{
-		"expected 1, 3 or 5":           {Addresses: []string{"a:1", "b:1"}},
+		"is 2, expected 1 or 3 to 5":   {Addresses: []string{"a:1", "b:1"}},
+		"is 6, expected 1 or 3 to 5":   {Addresses: []string{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"}},
 		"listed twice":                 {Addresses: []string{"a:1", "b:1", "a:1"}},
 		"address 1 is not a host":      {Addresses: []string{"a:1", "http://b:1", "c:1"}},
 		"index is -1, expected 0 to 0": {Index: -1},

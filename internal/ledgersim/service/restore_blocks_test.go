@@ -305,11 +305,15 @@ func TestRestoreRefusesAMirrorsDamagedAttachmentUntilTheMirrorHasCopiedItAgain(t
 }
 
 func TestRestoredLedgerThatWasNeverLaunchedResumesWithEmptyReplicas(t *testing.T) {
-	genesis, _ := ledgertest.NewGenesis(1) // Its account has priority, but no signers.
-	c := copiedLedger{&servicetest.Fixture{Server: ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), T: t}, t}
-	head, directory := c.ProduceBlocks(3), createKeyDirectory(t, ledgertest.NewProducerKey())
-	set := ledgertest.NewReplicaSet(t, directory, 3, service.Config{IsManual: true})
-	require.Value(service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: c.createMirror(), WatermarkDirectory: set.WatermarkDirectories[0]}))
-	set.Start(0, 1, 2)
-	require.Equal(t, head.Height, require.Value(set.Servers[set.WaitForLeader(0, 1, 2)].Client.GetReplicaStatus(t.Context())).Height)
+	for name, indexes := range map[string][]int{"3 replicas": {0, 1, 2}, "4 replicas": {0, 1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			genesis, _ := ledgertest.NewGenesis(1) // Its account has priority, but no signers.
+			c := copiedLedger{&servicetest.Fixture{Server: ledgertest.Start(t, genesis, service.InitOptions{ProducerKey: ledgertest.NewProducerKey()}), T: t}, t}
+			head, directory := c.ProduceBlocks(3), createKeyDirectory(t, ledgertest.NewProducerKey())
+			set := ledgertest.NewReplicaSet(t, directory, len(indexes), service.Config{IsManual: true})
+			require.Value(service.Restore(t.Context(), directory, service.RestoreOptions{MirrorDirectory: c.createMirror(), WatermarkDirectory: set.WatermarkDirectories[0]}))
+			set.Start(indexes...)
+			require.Equal(t, head.Height, require.Value(set.Servers[set.WaitForLeader(indexes...)].Client.GetReplicaStatus(t.Context())).Height)
+		})
+	}
 }
