@@ -45,6 +45,15 @@ func TestDelayedOperationsOnlyCancel(t *testing.T) {
 	}
 }
 
+func TestLateReplacementClosesItsOrderEvenIfItOnlyLowersTheQuantity(t *testing.T) {
+	n, owner := newTestNetwork(t, newFundedGenesis(1, replaytest.TraderAddress)), replaytest.TraderAddress(0)
+	require.Equal(t, nil, n.listRejectionReasons(owner, newAsk(1, 5_000, unit)))
+	conditions := protocol.Conditions{PlacementDeadline: protocol.NewDeadline(n.NextTimestampMs()-24_000, 24_000)}
+	block := n.applyBlock(n.newConditionalOperations(owner, conditions, protocol.ReplaceOrder{ID: 1, Order: newAsk(1, 5_000, unit/4)}))
+	require.Equal(t, []protocol.Reason{protocol.ReasonPlacementLate}, listRejectionReasons(block))
+	require.Equal(t, 0, n.chain.State().CountOrders())
+}
+
 // BOT-3 and BOT-8: the switch triggers before the first block's operations, and the delayed renewal has expired.
 func TestNoOrderRestsAfterTheSwitchThatItNeeds(t *testing.T) {
 	n, owner, key := newTestNetwork(t, newFundedGenesis(1, replaytest.TraderAddress)), replaytest.TraderAddress(0), ledger.Address{9}
