@@ -4,6 +4,10 @@
 
 **Cause.** No rule reads voided ballots, so they are in no snapshot.
 
-**Open.** No fix was tried. It needs either a change of the hashed state or a separate record in each node, which a fetched snapshot would still lack. The open proposals and their counted ballots are right.
+**Fix.** While an unexpired voided ballot exists, a node writes a small `.ballots` file beside each of its snapshots and resume points, and loads it with that snapshot if it names the same checkpoint.
+No snapshot or hash changes. A damaged file costs only the list. By reading, 0.5.0 deletes these files as invalid or obsolete.
 
-**Test.** `TestExpectedFailureVoidedBallotIsListedAfterASnapshot`.
+**What remains.** A fetched snapshot, or one of 0.5.0, has no such file, so the node lacks the earlier voided ballots until they expire after a day. The open proposals and their counted ballots are right.
+Hashing them would change the rules, and a peer's list could not be verified.
+
+**Tests.** `TestRestartKeepsVoidedBallots`, `TestResumePointKeepsVoidedBallots`, `TestSnapshotLoadsBesideAnInvalidBallotsFile`, and `TestExpectedFailureVoidedBallotIsListedAfterASnapshot` for the remainder.

@@ -19,7 +19,7 @@ type Proposal struct {
 	// DeadlineHeight is the last block in which the proposal can pass with all those ballots, or 0 without any such limit.
 	DeadlineHeight uint64
 	// VoidedVoters lists the elected owners whose ballots another decision voided, the latest in block VoidedHeight,
-	// and who have not voted again. A registry that was read from a snapshot knows only of later decisions.
+	// and who have not voted again. A registry that was read from a snapshot knows only of later decisions, unless RestoreVoidedBallots follows.
 	VoidedVoters []ledger.Address
 	VoidedHeight uint64
 }

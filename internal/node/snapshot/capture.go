@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kaldera-market/kaldera/internal/core/exchange"
+	"github.com/kaldera-market/kaldera/internal/core/registry"
 	"github.com/kaldera-market/kaldera/internal/core/replay"
 	"github.com/kaldera-market/kaldera/protocol"
 )
@@ -30,6 +31,7 @@ type captureQueue struct {
 
 type capture struct {
 	*exchange.Snapshot
+	voidedBallots []registry.VoidedBallots
 	// request is nil until the block is final.
 	request *saveRequest
 	// starvedWeight sums the arguments of ShedCaptures.
@@ -37,8 +39,9 @@ type capture struct {
 }
 
 type saveRequest struct {
-	checkpoint protocol.Checkpoint
-	encode     func(io.Writer) error
+	checkpoint    protocol.Checkpoint
+	encode        func(io.Writer) error
+	voidedBallots []registry.VoidedBallots
 	// isFinished is set when the request has succeeded, has failed or has been replaced.
 	isFinished atomic.Bool
 	// isAbandoned is set by ShedCaptures, after which encode may fail.
@@ -50,7 +53,8 @@ func newCaptureQueue(chainLock sync.Locker) *captureQueue {
 }
 
 func (q *captureQueue) captureHead(chain *replay.Chain) {
-	q.captures = append(q.captures, &capture{Snapshot: chain.State().CaptureSnapshot()})
+	state := chain.State()
+	q.captures = append(q.captures, &capture{Snapshot: state.CaptureSnapshot(), voidedBallots: state.Signers().ListVoidedBallots()})
 }
 
 // ShedCaptures precedes ObserveBlock for each block that the node applies while it lacks processor time. It abandons the captures
@@ -73,7 +77,8 @@ func (q *captureQueue) trackBlock(chain *replay.Chain) {
 		captured.TrackBlock()
 		if captured.request == nil && captured.Checkpoint.Height <= chain.Final().Height {
 			encode := func(output io.Writer) error { return captured.EncodeTo(output, q.chainLock) }
-			captured.request = q.enqueueSave(captured.Checkpoint, encode)
+			captured.request = &saveRequest{checkpoint: captured.Checkpoint, encode: encode, voidedBallots: captured.voidedBallots}
+			q.enqueueSave(captured.request)
 		}
 	}
 }
@@ -87,7 +92,7 @@ func (c *capture) isObsolete(chain *replay.Chain) bool {
 	return current != c.Checkpoint
 }
 
-func (q *captureQueue) enqueueSave(checkpoint protocol.Checkpoint, encode func(io.Writer) error) *saveRequest {
+func (q *captureQueue) enqueueSave(request *saveRequest) {
 	q.unsavedMutex.Lock()
 	defer q.unsavedMutex.Unlock()
 	select {
@@ -95,7 +100,5 @@ func (q *captureQueue) enqueueSave(checkpoint protocol.Checkpoint, encode func(i
 		replaced.isFinished.Store(true)
 	default:
 	}
-	request := &saveRequest{checkpoint: checkpoint, encode: encode}
 	q.unsaved <- request
-	return request
 }

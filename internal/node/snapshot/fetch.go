@@ -117,10 +117,10 @@ func (s *Service) fetchCandidate(ctx context.Context, request *FetchRequest, c c
 
 func (s *Service) storeFetched(checkpoint protocol.Checkpoint, state, certificate []byte) {
 	s.store.verification.setTarget(checkpoint)
-	s.enqueueSave(checkpoint, func(output io.Writer) error {
+	s.enqueueSave(&saveRequest{checkpoint: checkpoint, encode: func(output io.Writer) error {
 		_, err := output.Write(state)
 		return err
-	})
+	}})
 	s.enqueueCertificate(prover.Certificate{
 		Checkpoints: []protocol.Checkpoint{checkpoint},
 		Encode:      func(uint64) ([]byte, error) { return certificate, nil },

@@ -82,9 +82,10 @@ func (p *ResumePoints) replaceFile(request *saveRequest) error {
 	if err != nil {
 		return err
 	}
+	p.store.saveVoidedBallots(file.Name(), request, os.WriteFile)
 	_, err = writeSnapshot(file, request.checkpoint, request.encode)
 	if err != nil {
-		obsoletePaths = []string{file.Name()}
+		obsoletePaths = []string{file.Name(), file.Name() + ballotsSuffix}
 	}
 	for _, path := range obsoletePaths {
 		p.store.removeFile(path)
@@ -118,5 +119,5 @@ func (p *ResumePoints) FindNewest() (height uint64, newestPath string) {
 
 // LoadChain returns the chain of the resume point at path. It must precede Run, which replaces that file.
 func (p *ResumePoints) LoadChain(path string) (*replay.Chain, error) {
-	return LoadFile(path, p.store.genesis)
+	return p.store.loadWithVoidedBallots(path)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kaldera-market/kaldera/internal/node/prover"
 	"github.com/kaldera-market/kaldera/internal/util/httpserve"
 	"github.com/kaldera-market/kaldera/ledger"
+	"github.com/kaldera-market/kaldera/internal/util/fileio"
 	"github.com/kaldera-market/kaldera/protocol"
 )
 
@@ -99,6 +100,7 @@ func (s *Service) saveSnapshot(request *saveRequest) {
 	defer request.isFinished.Store(true)
 	start := time.Now()
 	logger := s.store.logger.With("height", request.checkpoint.Height)
+	s.store.saveVoidedBallots(s.store.getPath(request.checkpoint.Height), request, fileio.Save)
 	stateBytes, err := s.store.saveSnapshot(request.checkpoint, request.encode)
 	if err != nil && request.isAbandoned.Load() {
 		logger.Info("abandoned a snapshot for lack of processor time")

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -23,7 +24,7 @@ import (
 // certificate is kept too.
 const retainedCount = 3
 
-// fileNamePattern matches snapshots, certificates, the temporary files of interrupted writes, and the
+// fileNamePattern matches snapshots, their voided ballots, certificates, the temporary files of interrupted writes, and the
 // attestations that earlier releases stored.
 var fileNamePattern = regexp.MustCompile(`^(\.?[0-9]+\.(snapshot|certificate)|\.` + progressFileName + `|\.?attestations)`)
 
@@ -74,6 +75,10 @@ func (s *Store) indexFile(path string) error {
 	if filepath.Ext(path) == certificateExtension {
 		return s.indexCertificate(path)
 	}
+	if snapshotPath, isBallotsFile := strings.CutSuffix(path, ballotsSuffix); isBallotsFile {
+		_, err := os.Stat(snapshotPath)
+		return err
+	}
 	file, header, err := openFile(path)
 	if err != nil {
 		return err
@@ -106,7 +111,7 @@ func (s *Store) loadFirstValid(snapshots []api.Snapshot, heightMax uint64) (*rep
 		if stored.Height > heightMax {
 			continue
 		}
-		chain, err := LoadFile(s.getPath(stored.Height), s.genesis)
+		chain, err := s.loadWithVoidedBallots(s.getPath(stored.Height))
 		if err == nil {
 			return chain, nil
 		}
@@ -194,6 +199,7 @@ func (s *Store) removeSnapshot(height uint64) {
 	delete(s.snapshots, height)
 	s.mutex.Unlock()
 	s.removeFile(s.getPath(height))
+	s.removeFile(s.getPath(height) + ballotsSuffix)
 	s.removeFile(s.getCertificatePath(height))
 }
 
