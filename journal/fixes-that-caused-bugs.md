@@ -1,7 +1,7 @@
 # Fixes since 699c950e that caused new bugs
 
 **57 fixes caused 79 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 61 changes and 84 bugs.
-No release has any of them. 6 are open: LAST-722, RULES-30, NODE-820, CALL-821, ROLE-810 and ROLE-811. Where a part of another remains, its row says so.
+No release up to 0.5.0 has any of them. 5 are open: LAST-722, RULES-30, NODE-820, CALL-821 and OPS-800. Where a part of another remains, its row says so.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
 A fix that only left a part of its own bug is not listed. Nor is a bug that nobody traced to a fix, so the count is a lower bound. [correctness-round.md](correctness-round.md) has the earlier fixes.
@@ -36,9 +36,9 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | REPLICA-14, third fix | [A node with lost blocks stayed live](bugs/REPLICA-14-restarted-node-misses-loss.md) | Fixed once an endpoint answers |
 | REPLICA-6 | [REPLICA-33](bugs/REPLICA-33-handover-without-approvals.md) | Fixed, except for a holder of both producer keys |
 | OPS-300: one custody account | [LEDGER-300](bugs/LEDGER-300-imitated-batches-exclude-transfers.md), [LEDGER-301](bugs/LEDGER-301-export-displaces-running-successor.md), [LEDGER-302](bugs/LEDGER-302-stale-priority-metric.md), [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) | Fixed. LEDGER-303's row lists what the audit still cannot know. |
-| OPS-302 | [ROLE-700](bugs/ROLE-700-successor-has-no-share.md), [OPS-800](bugs/OPS-800-closed-exchange-regains-the-role.md) | Fixed, except that a resume after a theft needs `--witness` |
-| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md), [ROLE-811](bugs/ROLE-811-key-used-before-the-upgrade.md) | The first is fixed, and the second is open |
-| ROLE-800 | [ROLE-810](bugs/ROLE-810-replicas-disagree-on-custody.md) | Open |
+| OPS-302 | [ROLE-700](bugs/ROLE-700-successor-has-no-share.md), [OPS-800](bugs/OPS-800-closed-exchange-regains-the-role.md) | The first is fixed, except that a resume after a theft needs `--witness`. The second is open. |
+| OPS-800 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md), [ROLE-811](bugs/ROLE-811-key-used-before-the-upgrade.md) | Reverted |
+| ROLE-800 | [ROLE-810](bugs/ROLE-810-replicas-disagree-on-custody.md) | Reverted |
 | ROLE-700 | [SHARE-700](bugs/SHARE-700-older-claimant-stops-the-start.md), [SHARE-701](bugs/SHARE-701-spare-key-confirms-a-backup.md) | Fixed by a partial revert |
 | KNOWN-18: the rotation | [LAST-701](bugs/LAST-701-orders-use-a-cancels-turns.md) | Fixed |
 | TOOL-12 | [TOOL-30](bugs/TOOL-30-damaged-description-stops-restore.md) | Fixed |

@@ -43,7 +43,7 @@ Each spare address therefore has one attempt, in public.
 - Priority is mempool policy. The service calls `SetCustody` before each block, and old chains replay to the same hashes.
 - An unused spare account has no priority, so thieves could exclude its handover. That one transaction goes first, and the export creates the operators' accounts after it.
 - `replacesCustody` reads the predecessor's records at the handover and a day later. `--witness` cannot be recorded that way, so [LEDGER-303](bugs/LEDGER-303-witness-changes-the-audit.md) remains.
-- A claimant from before the upgrade from 0.5.0 acts as custody while its predecessor [has finished closing](bugs/OPS-800-closed-exchange-regains-the-role.md).
+- A predecessor's later closing gives a claimant nothing, so [OPS-800](bugs/OPS-800-closed-exchange-regains-the-role.md) needs `--witness`. Two rules that counted it lost a final block, and were undone.
 - A closed exchange without a successor keeps the role. `refuses_transfers` is set before the closing payouts, which need priority, and nothing on the ledger marks `closed`.
 
 ## Sharing while the role is contested

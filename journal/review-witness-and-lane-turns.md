@@ -7,7 +7,7 @@ A model that wrote none of them tested the fixes of LAST-700, OPS-300, OPS-800 a
 | Id | Find | Caused by a fix | State |
 |---|---|---|---|
 | [ROLE-800](bugs/ROLE-800-early-claimant-confirms-a-backup.md) | After a closing, a spare key that was used earlier confirmed an old backup (2 of 2 runs), and blocked a resume. | OPS-800's | Fixed |
-| ROLE-801 | In OPS-800's history, one payout to the closed custody returns the role to it, so a power loss stops the ledger (2 of 2 runs). | No: bd14aac3 also stops | Open. The upgrade now asks for `--witness` in that history. |
+| ROLE-801 | In OPS-800's history, one payout to the closed custody returns the role to it, so a power loss stops the ledger (2 of 2 runs). | No: bd14aac3 also stops | Part of OPS-800, whose fix was [undone](review-role-after-a-closing.md#decision-both-fixes-are-undone) |
 | ROLE-802 | The export accepts `--witness` on the one replica that it asks. With two others that lack it, a power loss stops the ledger (2 of 2 runs). | No | Open |
 
 ## What held

@@ -35,12 +35,10 @@ func (r *replica) loadCustodyAt(height uint64) (*ledger.Account, error) {
 
 // loadSuccessionAt returns the one account that has the custody role after the block at height: its seats confirm a resume, approve a
 // handover, bound the time and own the shards. It is nil while no candidate has an explicit authority. claimants were handed to
-// operators, but lack the role. Each is a successor, belongs to the holder of a spare key, or has stalled in its closing.
+// operators, but have never had the role. Each is a successor after a theft, or belongs to the holder of a spare key.
 //
 // Unless Config.Witness names the account, the priority accounts are considered in the order of their first explicit authorities,
 // which no transaction can change. Each takes the role only if replacesCustody allows it, so a former custody cannot return.
-// While the last of them has finished closing, its next claimant acts as custody if its handover precedes the upgrade from 699c950e.
-// That release launched a successor during the closing notice. Later ones refuse to, so a later claimant may hold a leaked key.
 func (r *replica) loadSuccessionAt(height uint64) (_ *ledger.Account, claimants []custodyCandidate, _ error) {
 	var candidates []custodyCandidate
 	addresses := r.listCustodyCandidates()
@@ -64,7 +62,7 @@ func (r *replica) loadSuccessionAt(height uint64) (_ *ledger.Account, claimants 
 		return nil, nil, nil
 	}
 	slices.SortStableFunc(candidates, func(a, b custodyCandidate) int { return cmp.Compare(a.handoverHeight, b.handoverHeight) })
-	custody, nextClaimantIndex := candidates[0], 0
+	custody := candidates[0]
 	for _, candidate := range candidates[1:] {
 		handedOver, err := r.directory.Chain.LoadAccountAt(candidate.Address, candidate.handoverHeight)
 		if err != nil {
@@ -76,50 +74,12 @@ func (r *replica) loadSuccessionAt(height uint64) (_ *ledger.Account, claimants 
 		if isReplaced, err := r.replacesCustody(candidate, custody.Address); err != nil {
 			return nil, nil, err
 		} else if isReplaced {
-			custody, nextClaimantIndex = candidate, len(claimants)
+			custody = candidate
 		} else {
 			claimants = append(claimants, candidate)
 		}
 	}
-	// This comes last, so that an older claimant cannot keep the role from a successor that was handed over after the closing.
-	for nextClaimantIndex < len(claimants) {
-		next := claimants[nextClaimantIndex]
-		if legacyBlockCount, err := r.directory.Chain.LoadLegacyBlockCount(); err != nil {
-			return nil, nil, err
-		} else if next.handoverHeight >= legacyBlockCount {
-			break
-		}
-		if hasFinished, err := r.hasFinishedClosing(&custody.Account, next.handoverHeight); err != nil {
-			return nil, nil, err
-		} else if !hasFinished {
-			break
-		}
-		if ledgersim.YieldsCustodyRole(&custody.Account) {
-			claimants = slices.Delete(claimants, nextClaimantIndex, nextClaimantIndex+1)
-		} else { // It may still owe coins, so next must not be able to exclude its payouts.
-			claimants[nextClaimantIndex] = custody
-			nextClaimantIndex++
-		}
-		custody = next
-	}
 	return &custody.Account, claimants, nil
-}
-
-// hasFinishedClosing reports whether custody is closed, and is empty or has sent nothing for a succession delay that began at
-// startHeightMin or later. Emptiness alone would not do, because any account with an authority can send coins to a closed one.
-func (r *replica) hasFinishedClosing(custody *ledger.Account, startHeightMin uint64) (bool, error) {
-	if !custody.Authority.RefusesTransfers {
-		return false, nil
-	}
-	if isEmpty := ledgersim.YieldsCustodyRole(custody); isEmpty || custody.Height < startHeightMin+r.countSuccessionDelayBlocks() {
-		return isEmpty, nil
-	}
-	atStart, err := r.directory.Chain.LoadAccountAt(custody.Address, custody.Height-r.countSuccessionDelayBlocks())
-	return err == nil && atStart.Sequences == custody.Sequences, err
-}
-
-func (r *replica) countSuccessionDelayBlocks() uint64 {
-	return r.genesis.Profile.CountBlocks(cmp.Or(r.config.successionDelayMs, defaultSuccessionDelayMs))
 }
 
 // replacesCustody reports whether candidate has taken the role from predecessor, which got its first authority no later.
@@ -133,7 +93,7 @@ func (r *replica) replacesCustody(candidate custodyCandidate, predecessor ledger
 	if ledgersim.YieldsCustodyRole(&atHandover) {
 		return true, nil
 	}
-	endHeight := candidate.handoverHeight + r.countSuccessionDelayBlocks()
+	endHeight := candidate.handoverHeight + r.genesis.Profile.CountBlocks(cmp.Or(r.config.successionDelayMs, defaultSuccessionDelayMs))
 	if candidate.Height < endHeight {
 		return false, nil
 	}

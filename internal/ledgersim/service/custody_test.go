@@ -3,18 +3,22 @@ package service_test
 import (
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
+	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -138,12 +142,13 @@ func TestExchangeThatRefusesTransfersKeepsTheCustodyRoleWhileItPays(t *testing.T
 	}
 }
 
-// simulateUpgrade restarts the replica on its chain as release 0.5.0 stores it, without the record of LoadLegacyBlockCount.
+// simulateUpgrade restarts the replica on its chain as release 0.5.0 stores it: without a record under the first prefix that
+// 0.5.0 does not use. The custody role must not depend on such a record, because each replica would write its own.
 func (l *signedLedger) simulateUpgrade() {
-	const prefixLegacyBlockCount = 0x11
+	const firstUnusedPrefix = 0x11
 	_ = l.stop() // Run reports the Close.
 	database := require.Value(pebble.Open(filepath.Join(l.directory, datadir.ChainDirectoryName), &pebble.Options{}))
-	require.NoError(l.t, errors.Join(database.Delete([]byte{prefixLegacyBlockCount}, pebble.Sync), database.Close()))
+	require.NoError(l.t, errors.Join(database.Delete([]byte{firstUnusedPrefix}, pebble.Sync), database.Close()))
 	l.startProducer()
 	time.Sleep(resumeDuration + time.Millisecond)
 }
@@ -181,44 +186,46 @@ func TestClaimantFromAfterTheUpgradeGetsNoRoleByALaterClosing(t *testing.T) {
 	}
 }
 
-// OPS-800: release 0.5.0 launched an exchange on the spare address during the first one's closing notice.
-func TestClaimantTakesTheCustodyRoleOnceItsPredecessorHasFinishedClosing(t *testing.T) {
-	for name, remainingBalance := range map[string]uint64{"empty": 0, "with coins": 2} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				l := startSignedLedger(t)
-				l.shortenSuccessionDelay()
-				closing, successor, signers := l.keys[0].Address(), l.spareKey.Address(), l.handOverSpare()
-				expectRoles := func(custody ledger.Address, claimants ...ledger.Address) {
-					t.Helper()
-					details := fetchJSON[ledgerapi.Details](l, "/v1/details")
-					require.Equal(t, append([]ledger.Address{custody}, claimants...), append([]ledger.Address{details.Custody}, details.Claimants...))
-				}
-				payCoins := func(amount uint64) {
-					l.executeTransactions(l.signAsAccount(closing, ledgertest.NewTransfers(1, servicetest.Recipient, amount), l.keys...))
-				}
-				l.sendAsCustody()
-				l.simulateUpgrade()
-				time.Sleep(2 * successionDelayBlocks * l.config.BlockInterval)
-				l.closeCustody()
-				expectRoles(closing, successor)
-				payCoins(ledgertest.InitialBalance - remainingBalance)
-				if remainingBalance == 0 {
-					expectRoles(successor)
-				} else {
-					for range successionDelayBlocks {
-						expectRoles(closing, successor)
-						time.Sleep(l.config.BlockInterval)
-					}
-					expectRoles(successor, closing)
-					payCoins(1) // A closing that was only stalled gets the role back.
-					expectRoles(closing, successor)
-					time.Sleep(successionDelayBlocks * l.config.BlockInterval)
-				}
-				l.expectWitnessKeys(signers...)
-			})
-		})
-	}
+// closeBesideLegacyClaimant hands the spare account over before an upgrade. Then it closes and empties the first custody account.
+func closeBesideLegacyClaimant(t *testing.T) (_ *signedLedger, claimantKeys []*ledger.PrivateKey) {
+	l := startSignedLedger(t)
+	claimantKeys = l.handOverSpare()
+	l.simulateUpgrade()
+	l.closeCustody()
+	l.executeTransactions(l.signAsAccount(l.keys[0].Address(), ledgertest.NewTransfers(1, servicetest.Recipient, ledgertest.InitialBalance), l.keys...))
+	return l, claimantKeys
+}
+
+// ROLE-811. On the chain, a leaked spare key and a successor that 0.5.0 launched early are identical.
+func TestSpareKeyFromBeforeTheUpgradeHasNoSayInAResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := closeBesideLegacyClaimant(t)
+		l.expectWitnessKeys(l.keys...)
+	})
+}
+
+// ROLE-810. The role must follow from the blocks alone, or replicas of one chain name different accounts.
+func TestRestoreKeepsTheCustodyRoleAfterAClosing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, _ := closeBesideLegacyClaimant(t)
+		expectedKeys := l.fetchAccount(l.fetchCustody()).Authority.Keys
+		info, blockArchive := fetchJSON[ledger.Info](l, "/v1/info"), archive.Directory(t.TempDir())
+		l.rebootMachine()
+		genesisState := require.Value(os.ReadFile(filepath.Join(l.directory, datadir.GenesisStateFileName)))
+		require.NoError(t, archive.SaveConstantFiles(t.Context(), blockArchive, info, genesisState, nil))
+		chain := require.Value(store.OpenReadOnlyChain(vfs.Default, filepath.Join(l.directory, datadir.ChainDirectoryName)))
+		writer := require.Value(archive.OpenSegmentWriter(t.Context(), blockArchive, info.ChainID, time.Hour))
+		require.NoError(t, errors.Join(writer.AddBlock(t.Context(), require.Value(chain.LoadBlock(0))), writer.Flush(t.Context()), chain.Close()))
+		options := service.RestoreOptions{Archives: []archive.Store{blockArchive}, BackupDirectory: l.directory, WatermarkDirectory: l.config.WatermarkDirectory}
+		l.directory = createKeyDirectory(t, ledgertest.NewProducerKey())
+		require.Value(service.Restore(t.Context(), l.directory, options))
+		l.startProducer()
+		missingKeys := l.fetchStatus().MissingKeys
+		require.Equal(t, len(expectedKeys), len(missingKeys))
+		for index, seat := range expectedKeys {
+			require.Equal(t, seat.Key, missingKeys[index])
+		}
+	})
 }
 
 func TestRotatedSpareKeyDoesNotBecomeCustody(t *testing.T) {

@@ -7,20 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/kaldera-market/kaldera/internal/archive"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/datadir"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/ledgertest"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/replication/consensus"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/service"
 	"github.com/kaldera-market/kaldera/internal/ledgersim/servicetest"
-	"github.com/kaldera-market/kaldera/internal/ledgersim/store"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
 	"github.com/kaldera-market/kaldera/ledger/ledgerapi"
@@ -67,53 +62,14 @@ func TestExpectedFailureSuccessorOnAnUnlistedAddressGetsTheCustodyRole(t *testin
 	require.ExpectedFailure(t, "OPS-300", require.Value(f.Client.GetDetails(t.Context())).Custody == keys[0].Address())
 }
 
-// closeBesideLegacyClaimant hands the spare account over before an upgrade. Then it closes and empties the first custody account.
-func closeBesideLegacyClaimant(t *testing.T) (_ *signedLedger, claimantKeys []*ledger.PrivateKey) {
-	l := startSignedLedger(t)
-	claimantKeys = l.handOverSpare()
-	l.simulateUpgrade()
-	l.closeCustody()
-	l.executeTransactions(l.signAsAccount(l.keys[0].Address(), ledgertest.NewTransfers(1, servicetest.Recipient, ledgertest.InitialBalance), l.keys...))
-	return l, claimantKeys
-}
-
-func TestExpectedFailureSuccessorKeepsTheCustodyRoleAfterALateDepositToItsPredecessor(t *testing.T) {
+// The chain is also that of a leaked spare key, so a fix needs an input from outside the chain.
+func TestExpectedFailureSuccessorGetsTheCustodyRoleOnceItsPredecessorHasClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, signers := closeBesideLegacyClaimant(t)
-		require.Equal(t, l.spareKey.Address(), l.fetchCustody())
-		payout := l.signAsAccount(l.spareKey.Address(), ledgertest.NewTransfers(1, l.keys[0].Address(), 1), signers...).Transaction
-		payout.Anchor = fetchJSON[ledgerapi.Details](l, "/v1/details").Head // A closed account accepts only a batch, which has an anchor.
-		l.executeTransactions(ledger.SignTransaction(ledgertest.ChainID, payout, signers...))
-		require.ExpectedFailure(t, "ROLE-801", l.fetchCustody() == l.keys[0].Address())
-	})
-}
-
-func TestExpectedFailureSuccessorKeepsTheCustodyRoleAfterARestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, _ := closeBesideLegacyClaimant(t)
-		require.Equal(t, l.spareKey.Address(), l.fetchCustody())
-		info, blockArchive := fetchJSON[ledger.Info](l, "/v1/info"), archive.Directory(t.TempDir())
-		l.rebootMachine()
-		genesisState := require.Value(os.ReadFile(filepath.Join(l.directory, datadir.GenesisStateFileName)))
-		require.NoError(t, archive.SaveConstantFiles(t.Context(), blockArchive, info, genesisState, nil))
-		chain := require.Value(store.OpenReadOnlyChain(vfs.Default, filepath.Join(l.directory, datadir.ChainDirectoryName)))
-		writer := require.Value(archive.OpenSegmentWriter(t.Context(), blockArchive, info.ChainID, time.Hour))
-		require.NoError(t, errors.Join(writer.AddBlock(t.Context(), require.Value(chain.LoadBlock(0))), writer.Flush(t.Context()), chain.Close()))
-		options := service.RestoreOptions{Archives: []archive.Store{blockArchive}, BackupDirectory: l.directory, WatermarkDirectory: l.config.WatermarkDirectory}
-		l.directory = createKeyDirectory(t, ledgertest.NewProducerKey())
-		require.Value(service.Restore(t.Context(), l.directory, options))
-		l.startProducer()
-		require.ExpectedFailure(t, "ROLE-810", slices.Contains(l.fetchStatus().MissingKeys, l.keys[0].PublicKey()))
-	})
-}
-
-// The chain is that of a successor that 0.5.0 launched, so a fix needs an input from outside the chain.
-func TestExpectedFailureSpareKeyFromBeforeTheUpgradeHasNoSayInAResume(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, leakedKeys := closeBesideLegacyClaimant(t)
-		l.rebootMachine()
-		l.startProducer()
-		require.ExpectedFailure(t, "ROLE-811", slices.Contains(l.fetchStatus().MissingKeys, leakedKeys[0].PublicKey()))
+		hasPredecessorRole := l.fetchCustody() == l.keys[0].Address()
+		l.config.Witness = l.spareKey.Address()
+		l.expectWitnessKeys(signers...)
+		require.ExpectedFailure(t, "OPS-800", hasPredecessorRole)
 	})
 }
 

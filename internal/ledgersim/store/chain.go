@@ -63,9 +63,6 @@ func OpenChain(fileSystem vfs.FS, directory string, onCorruption func(error)) (*
 	if chain.heightFile, err = openHeightFile(fileSystem, directory); err == nil {
 		err = chain.recordHead()
 	}
-	if err == nil {
-		err = chain.recordLegacyBlockCount()
-	}
 	if err != nil {
 		return nil, errors.Join(err, chain.Close())
 	}
