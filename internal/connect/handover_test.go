@@ -65,3 +65,19 @@ func TestHistoryNodeIsSelectedWithTheNetworkIDThatFollowsAHandover(t *testing.T)
 	f.server = httptest.NewServer(f.connector)
 	require.Equal(t, true, f.connector.account.SelectHistory(t.Context(), 0) == f.options.HistoryNodes[1])
 }
+
+// CLIENT-821
+func TestStoreWithTheNetworkIDOfAHandoverIsFoundWithAnotherID(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "4")
+	firstID := f.connector.account.GetNetworkID()
+	nodes, laterID := f.newClientAfterHandover()
+	f.stopConnector()
+	name := require.Value(os.ReadDir(f.options.Directory))[0].Name()
+	require.NoError(t, os.Rename(filepath.Join(f.options.Directory, name), filepath.Join(f.options.Directory, laterID.String()[:len(name)])))
+	f.connector = require.Value(Open(t.Context(), nodes.WithNetworkID(firstID), f.options))
+	f.server = httptest.NewServer(f.connector)
+	_, found, err := f.connector.account.FindOrderByClientID("a")
+	require.NoError(t, err)
+	require.Equal(t, true, found)
+}

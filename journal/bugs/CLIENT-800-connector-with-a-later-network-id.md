@@ -7,6 +7,6 @@ It opened an empty store (CLIENT-800, also in 0.5.0), and no node qualified for 
 
 **Fix.** A store is named after the hash of the nodes' descriptor, which is the first id. If a directory with the given id exists, as 0.5.0 may have left it, that one is used. History nodes are compared by their genesis hash.
 
-**Limits.** A store that 0.5.0 has named after a later id is found only with that id. A dishonest node can serve a descriptor with the later key, which has the effect of a lost directory.
+**Limits.** A store that 0.5.0 has named after a later id was found only with that id, until [CLIENT-821](CLIENT-821-store-of-an-earlier-handover.md). A dishonest node can serve a descriptor with the later key, which has the effect of a lost directory.
 
 **Tests.** `TestStoreIsFoundWithTheNetworkIDThatFollowsAHandover` and `TestHistoryNodeIsSelectedWithTheNetworkIDThatFollowsAHandover`. Both of the tester's scripts pass.

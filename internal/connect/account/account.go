@@ -187,6 +187,9 @@ func (a *Account) Close() error {
 // GetNodes returns a client that reads only from the nodes of the Account's network.
 func (a *Account) GetNodes() *client.Client { return a.nodes }
 
+// GetNetworkID returns the id of the Account's network.
+func (a *Account) GetNetworkID() ledger.Hash { return a.trader.Network().NetworkID }
+
 // Address returns the address of the account.
 func (a *Account) Address() ledger.Address { return a.trader.Address() }
 
