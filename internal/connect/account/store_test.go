@@ -279,3 +279,16 @@ func TestRefusedPageKeepsTheEarlierOnes(t *testing.T) {
 		require.Equal(t, []string{"", "next", "next"}, cursors)
 	})
 }
+
+// CLIENT-823
+func TestAmendmentHasTheTimeOfItsBlock(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	const amendmentMs = 1 << 60
+	opened, replaced := newEvent(1, api.OrderOpen, "0", 1), newEvent(1, api.OrderCancelled, "0", amendmentMs)
+	replaced.Reason = &api.Reason{Code: protocol.ReasonReplaced.String()}
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 1}, []api.Order{opened}, nil, nil))
+	var reportedTimesMs []uint64
+	store.observeChanges = func(changes []Change) { reportedTimesMs = append(reportedTimesMs, changes[0].Order.UpdatedMs) }
+	require.NoError(t, store.applyBlocks(ledger.BlockRef{Height: 2}, []api.Order{replaced, opened}, nil, nil))
+	require.Equal(t, []uint64{amendmentMs}, reportedTimesMs)
+}

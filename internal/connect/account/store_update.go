@@ -195,8 +195,8 @@ func mergeAmendments(changes []Change) []Change {
 	closureIndexes, isMerged := map[OrderKey]int{}, map[int]bool{}
 	for index := range changes {
 		change := &changes[index]
-		key, reason := change.Order.GetKey(), change.Order.Reason
-		if change.Kind == ChangeClosed && reason != nil && reason.Code == protocol.ReasonReplaced.String() {
+		key := change.Order.GetKey()
+		if change.Kind == ChangeClosed && isReplaced(change.Order.Order) {
 			closureIndexes[key] = index
 		} else if closureIndex, found := closureIndexes[key]; found && change.Kind == ChangeAccepted {
 			change.Kind, isMerged[closureIndex] = ChangeReduced, true
@@ -210,6 +210,10 @@ func mergeAmendments(changes []Change) []Change {
 		}
 	}
 	return merged
+}
+
+func isReplaced(order api.Order) bool {
+	return order.Reason != nil && order.Reason.Code == protocol.ReasonReplaced.String()
 }
 
 // isTrigger reports whether event closes a stop only because a limit order with the same id continues it.
@@ -258,7 +262,7 @@ func (u *update) acceptOrder(previous Order, event api.Order, fills []*api.Fill)
 	order := Order{Order: event, ClientID: previous.ClientID, CreatedMs: previous.CreatedMs}
 	order.Status, order.Reason, order.Closed, order.Filled, order.FilledValue = api.OrderOpen, nil, nil, "0", "0"
 	// An amendment by another program keeps the id and the fills.
-	if previous.Reason != nil && previous.Reason.Code == protocol.ReasonReplaced.String() && !isAmountLess(event.Filled, previous.Filled) {
+	if isReplaced(previous.Order) && !isAmountLess(event.Filled, previous.Filled) {
 		order.Filled, order.FilledValue = previous.Filled, previous.FilledValue
 	}
 	switch {
@@ -273,7 +277,9 @@ func (u *update) acceptOrder(previous Order, event api.Order, fills []*api.Fill)
 	if previous.CreatedMs == 0 { // A poller may have passed the time of every order that is decided.
 		order.CreatedMs = max(order.CreatedMs, u.decidedMs)
 	}
-	order.UpdatedMs = order.CreatedMs
+	if order.UpdatedMs = order.CreatedMs; isReplaced(previous.Order) {
+		order.UpdatedMs = max(order.CreatedMs, previous.UpdatedMs)
+	}
 	u.changes = append(u.changes, Change{Kind: ChangeAccepted, Order: order})
 	return order
 }
