@@ -7,9 +7,12 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kaldera-market/kaldera/api"
 	"github.com/kaldera-market/kaldera/client"
@@ -138,4 +141,34 @@ func TestTickerIsNotReadFromAnIncompleteHistory(t *testing.T) {
 	f.connector = require.Value(Open(t.Context(), newNodeClients(nodeURL)[0], f.options))
 	f.server = httptest.NewServer(f.connector)
 	require.Equal(t, "4.000", f.call("GET ticker/price?symbol=KALCOIN").selectFields("price"))
+}
+
+// startBackfillingNode returns the URL of a node whose tickers, trades and candles come from an empty and incomplete history.
+func (f *fixture) startBackfillingNode() string {
+	return f.startProxy(f.Nodes()[0].URL, func(writer http.ResponseWriter, request *http.Request, node http.Handler) {
+		if slices.Contains([]string{"tickers", "trades", "candles"}, path.Base(request.URL.Path)) {
+			_ = json.NewEncoder(writer).Encode(api.Page[any]{History: &api.Coverage{Missing: []api.HeightRange{{From: 1, To: 2}}}, AsOf: api.AsOf{Height: 2}})
+		} else {
+			node.ServeHTTP(writer, request)
+		}
+	})
+}
+
+// CLIENT-820 and CLIENT-822
+func TestMarketDataComesFromAnotherNodeDuringABackfill(t *testing.T) {
+	f := newFixture(t, 0)
+	f.placeLimitOrder("a", "SELL", "1", "4")
+	f.takeOrder(protocol.Buy, "1", "4")
+	f.stopConnector()
+	f.options.HistoryNodes = newNodeClients(f.startBackfillingNode(), f.Nodes()[1].URL)
+	f.connector = require.Value(Open(t.Context(), f.options.HistoryNodes[0], f.options))
+	f.server = httptest.NewServer(f.connector)
+	require.Equal(t, "4.000", f.callWithBlocks("GET ticker/price?symbol=KALCOIN").selectFields("price"))
+	f.StepUntil("the trade is final", func() bool { return f.call("GET trades?symbol=KALCOIN").selectFields("price") == "4.000" })
+
+	feed := &marketFeed{lacksHistory: true, currentTime: time.Now()}
+	selected := f.connector.waitForFeedNodes(t.Context(), feed, f.connector.nodes)
+	require.Equal(t, true, require.Value(selected.ListTickers(t.Context())).History.Complete)
+	// A feed returns to the client of all nodes once the selected one is silent.
+	require.Equal(t, true, f.connector.waitForFeedNodes(t.Context(), new(marketFeed), selected) == f.connector.nodes)
 }

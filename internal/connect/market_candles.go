@@ -33,7 +33,7 @@ func (f *marketFeed) completeCandles(ctx context.Context, candles candleLister, 
 			f.boundaries[interval] = boundary
 		}
 	}
-	if message.Overview == nil {
+	if message.Overview == nil || !isComplete(message.Overview.History) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, candleReadTimeout)
@@ -55,7 +55,7 @@ func (f *marketFeed) completeCandles(ctx context.Context, candles candleLister, 
 			continue
 		}
 		page, err := candles.ListCandles(ctx, f.market, interval, client.PageRequest{Limit: listSizeMax, FromMs: fromMs, ToMs: openMs - 1, IsOldestFirst: true})
-		if err != nil || page.NextCursor != "" || (page.History != nil && !page.History.Complete) {
+		if err != nil || page.NextCursor != "" || !isComplete(page.History) {
 			f.disconnectSubscribers(kind)
 			continue
 		}

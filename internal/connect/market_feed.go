@@ -55,6 +55,8 @@ type marketFeed struct {
 	isCurrent   bool
 	ticker      *api.Ticker
 	candles     map[string]api.Candle
+	// lacksHistory is set while the node's overview may lack trades. The feed then has no ticker and no candles.
+	lacksHistory bool
 
 	// Only the goroutine of followMarket uses the other fields.
 	chain  account.Chain
@@ -106,20 +108,52 @@ func (c *Connector) removeIdleFeed(feed *marketFeed, stop context.CancelFunc) (i
 }
 
 func (c *Connector) followMarket(ctx context.Context, feed *marketFeed) {
-	topics := []string{api.TopicStatus, api.TopicBlocks, api.TopicBookPrefix + feed.market, api.TopicTradesPrefix + feed.market, api.TopicOverviewPrefix + feed.market}
-	for ctx.Err() == nil {
-		for message, err := range c.nodes.Subscribe(ctx, mapList(topics, func(topic *string) client.Subscription { return client.Subscription{Topic: *topic} })...) {
-			if ctx.Err() != nil {
-				return
-			} else if err != nil {
-				c.options.Logger.Warn("following a market failed", "market", feed.market, "error", err)
-				break
-			}
-			feed.handleMessage(ctx, c.nodes.WithMinHeight(message.Height), message)
-		}
+	for nodes := c.nodes; ctx.Err() == nil; wait.Sleep(ctx, feedRetryDelay) {
+		subscriptionCtx, endSubscription := context.WithCancel(ctx)
+		nextNodes := make(chan *client.Client, 1)
+		go func(nodes *client.Client) {
+			defer endSubscription()
+			nextNodes <- c.waitForFeedNodes(subscriptionCtx, feed, nodes)
+		}(nodes)
+		c.subscribeFeed(subscriptionCtx, feed, nodes)
+		endSubscription()
+		nodes = <-nextNodes
 		feed.resetState()
-		wait.Sleep(ctx, feedRetryDelay)
 	}
+}
+
+// subscribeFeed returns once ctx has ended or the subscription has failed.
+func (c *Connector) subscribeFeed(ctx context.Context, feed *marketFeed, nodes *client.Client) {
+	topics := []string{api.TopicStatus, api.TopicBlocks, api.TopicBookPrefix + feed.market, api.TopicTradesPrefix + feed.market, api.TopicOverviewPrefix + feed.market}
+	for message, err := range nodes.Subscribe(ctx, mapList(topics, func(topic *string) client.Subscription { return client.Subscription{Topic: *topic} })...) {
+		if ctx.Err() != nil {
+			return
+		} else if err != nil {
+			c.options.Logger.Warn("following a market failed", "market", feed.market, "error", err)
+			return
+		}
+		feed.handleMessage(ctx, nodes.WithMinHeight(message.Height), message)
+	}
+}
+
+// waitForFeedNodes returns the client that feed must use instead of nodes. That is one of a node with a complete history if the
+// current node lacks it, and that of all nodes if such a node fails or ctx ends.
+func (c *Connector) waitForFeedNodes(ctx context.Context, feed *marketFeed, nodes *client.Client) *client.Client {
+	for delay := feedRetryDelay; wait.Sleep(ctx, delay); {
+		feed.mutex.Lock()
+		lacksHistory, isCurrent := feed.lacksHistory, time.Since(feed.currentTime) <= feedSilenceMax
+		feed.mutex.Unlock()
+		if nodes != c.nodes && (lacksHistory || !isCurrent) {
+			break
+		}
+		if delay = feedRetryDelay; lacksHistory {
+			if selected := c.account.SelectCompleteHistory(ctx); selected != c.nodes {
+				return selected.WithNetworkID(c.account.GetNetworkID())
+			}
+			delay = feedSilenceMax // A selection costs each node a read.
+		}
+	}
+	return c.nodes
 }
 
 // listStreamKinds returns what follows the @ in the name of each stream of a market.
@@ -141,7 +175,7 @@ func (f *marketFeed) disconnectSubscribers(kinds ...string) {
 func (f *marketFeed) resetState() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.hasBook, f.isCurrent, f.ticker, f.candles = false, false, nil, nil
+	f.hasBook, f.isCurrent, f.lacksHistory, f.ticker, f.candles = false, false, false, nil, nil
 	f.chain, f.trades, f.boundaries = account.Chain{}, account.Buffer{}, map[string]candleBoundary{}
 	f.currentBook.Store(nil)
 	f.disconnectSubscribers(listStreamKinds()...)
@@ -223,6 +257,16 @@ func (f *marketFeed) applyBook(message *api.StreamMessage) {
 }
 
 func (f *marketFeed) applyOverview(overview *api.Overview) {
+	if f.lacksHistory = !isComplete(overview.History); f.lacksHistory {
+		if f.ticker != nil { // No bot may keep its last value.
+			f.disconnectSubscribers(tickerStreams...)
+		}
+		for interval := range f.candles {
+			f.disconnectSubscribers(klinePrefix + interval)
+		}
+		f.ticker, f.candles = nil, nil
+		return
+	}
 	if index := slices.IndexFunc(overview.Tickers, func(ticker api.Ticker) bool { return ticker.Market == f.market }); index >= 0 {
 		f.ticker = &overview.Tickers[index]
 		f.publishValues(tickerStreams...)

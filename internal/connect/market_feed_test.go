@@ -110,3 +110,18 @@ func TestUnknownOrRemovedCandleDisconnectsTheSubscribers(t *testing.T) {
 		require.Equal(t, true, f.isDisconnected)
 	}
 }
+
+// CLIENT-822
+func TestTickerOfAnIncompleteHistoryIsNotPublished(t *testing.T) {
+	f := newFeedFixture(t, "ticker")
+	sendTicker := func(coverage *api.Coverage) (eventCount int) {
+		overview := &api.Overview{Tickers: []api.Ticker{{Market: testMarket}}, History: coverage}
+		f.sendMessage(api.TopicOverviewPrefix+testMarket, api.MessageSnapshot, 10, api.StreamMessage{Overview: overview})
+		return len(f.takeMessages())
+	}
+	require.Equal(t, 0, sendTicker(&api.Coverage{}))
+	require.Equal(t, 1, sendTicker(nil))
+	require.Equal(t, false, f.isDisconnected)
+	require.Equal(t, 0, sendTicker(&api.Coverage{}))
+	require.Equal(t, true, f.isDisconnected)
+}

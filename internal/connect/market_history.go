@@ -49,16 +49,25 @@ func getPeriod(query account.Query) (fromMs, toMs uint64) {
 	return *cmp.Or(query.FromMs, new(uint64)), min(max(*cmp.Or(query.ToMs, new(uint64(timeMsMax))), 1), timeMsMax)
 }
 
-// readHistory is readCurrent for a list that must have no gap.
-func readHistory[T any](ctx context.Context, read func() (*api.Page[T], error)) (*api.Page[T], error) {
+// readHistory is readCurrent for a list that must have no gap. If nodes is the client of all nodes and its list has one, it asks the others.
+func readHistory[T any](
+	ctx context.Context, c *Connector, nodes *client.Client, read func(*client.Client) (*api.Page[T], error),
+) (*api.Page[T], error) {
 	return readCurrent(ctx, func() (*api.Page[T], error) {
-		page, err := read()
-		if err == nil && page.History != nil && !page.History.Complete {
+		page, err := read(nodes)
+		if err == nil && !isComplete(page.History) && nodes == c.nodes {
+			if selected := c.account.SelectCompleteHistory(ctx); selected != nodes {
+				page, err = read(selected)
+			}
+		}
+		if err == nil && !isComplete(page.History) {
 			err = fmt.Errorf("%w that has restored its history", client.ErrUnavailable)
 		}
 		return page, err
 	})
 }
+
+func isComplete(coverage *api.Coverage) bool { return coverage == nil || coverage.Complete }
 
 // selectHistory returns the client for query. One with a bound may reach records that only some nodes retain.
 func (c *Connector) selectHistory(ctx context.Context, query account.Query) *client.Client {
@@ -68,17 +77,19 @@ func (c *Connector) selectHistory(ctx context.Context, query account.Query) *cli
 	return c.account.SelectHistory(ctx, 0)
 }
 
-func readTradePage(ctx context.Context, nodes *client.Client, market string, request client.PageRequest) (*api.Page[api.Trade], error) {
-	return readHistory(ctx, func() (*api.Page[api.Trade], error) { return nodes.ListTrades(ctx, market, request) })
+func (c *Connector) readTradePage(ctx context.Context, nodes *client.Client, market string, request client.PageRequest) (*api.Page[api.Trade], error) {
+	return readHistory(ctx, c, nodes, func(nodes *client.Client) (*api.Page[api.Trade], error) {
+		return nodes.ListTrades(ctx, market, request)
+	})
 }
 
 // findTradeTime returns the last time up to which all trades of market have a lower id than id. A node lists trades only by time, so
 // this is a bisection.
-func findTradeTime(ctx context.Context, nodes *client.Client, market string, id uint64) (uint64, error) {
+func (c *Connector) findTradeTime(ctx context.Context, nodes *client.Client, market string, id uint64) (uint64, error) {
 	// The result is from lowMs to highMs.
 	lowMs, highMs := uint64(0), uint64(timeMsMax)
 	for middleMs := highMs; lowMs < highMs; middleMs = highMs - (highMs-lowMs)/2 {
-		page, err := readTradePage(ctx, nodes, market, client.PageRequest{Limit: 1, ToMs: middleMs})
+		page, err := c.readTradePage(ctx, nodes, market, client.PageRequest{Limit: 1, ToMs: middleMs})
 		switch {
 		case err != nil:
 			return 0, err
@@ -101,16 +112,16 @@ func (c *Connector) readFinalTrades(ctx context.Context, values parameters) ([]a
 	request.FromMs, request.ToMs = getPeriod(query)
 	nodes := c.selectHistory(ctx, query)
 	if query.FromID != nil {
-		timeMs, err := findTradeTime(ctx, nodes, query.Market, *query.FromID)
+		timeMs, err := c.findTradeTime(ctx, nodes, query.Market, *query.FromID)
 		if err != nil {
 			return nil, err
 		}
 		request.FromMs = max(request.FromMs, timeMs+1)
 	}
-	return collectFinalTrades(ctx, nodes, query, request)
+	return c.collectFinalTrades(ctx, nodes, query, request)
 }
 
-func collectFinalTrades(ctx context.Context, nodes *client.Client, query account.Query, request client.PageRequest) (trades []api.Trade, err error) {
+func (c *Connector) collectFinalTrades(ctx context.Context, nodes *client.Client, query account.Query, request client.PageRequest) (trades []api.Trade, err error) {
 	fromID, finalHeight := *cmp.Or(query.FromID, new(uint64)), uint64(0)
 	isFull := func(next *api.Trade) bool {
 		isSameTime := len(trades) > 0 && (next == nil || next.TimestampMs == trades[len(trades)-1].TimestampMs)
@@ -120,7 +131,7 @@ func collectFinalTrades(ctx context.Context, nodes *client.Client, query account
 		if pageCount == tradePagesMax {
 			return nil, errors.New("the market's blocks have too many trades to reach the selected ones")
 		}
-		page, err := readTradePage(ctx, nodes, query.Market, request)
+		page, err := c.readTradePage(ctx, nodes, query.Market, request)
 		if err != nil {
 			return nil, err
 		}
@@ -183,7 +194,7 @@ func (c *Connector) listKlines(ctx context.Context, values parameters) (any, err
 	}
 	nodes := c.selectHistory(ctx, query)
 	readCandles := func(request client.PageRequest) (*api.Page[api.Candle], error) {
-		return readHistory(ctx, func() (*api.Page[api.Candle], error) {
+		return readHistory(ctx, c, nodes, func(nodes *client.Client) (*api.Page[api.Candle], error) {
 			return nodes.ListCandles(ctx, query.Market, values["interval"], request)
 		})
 	}

@@ -148,7 +148,7 @@ func (c *Connector) listTickers(ctx context.Context, values parameters, format f
 	if err != nil {
 		return nil, err
 	}
-	page, err := readHistory(ctx, func() (*api.Page[api.Ticker], error) { return c.nodes.ListTickers(ctx) })
+	page, err := readHistory(ctx, c, c.nodes, func(nodes *client.Client) (*api.Page[api.Ticker], error) { return nodes.ListTickers(ctx) })
 	if err != nil {
 		return nil, err
 	}

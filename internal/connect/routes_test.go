@@ -312,7 +312,7 @@ func TestExtendedPageOfPublicTradesEndsWithAWholeMillisecond(t *testing.T) {
 		for _, isOldestFirst := range []bool{false, true} {
 			query := account.Query{Market: testMarket, CountMax: 1, ExtendedCountMax: extendedCountMax}
 			request := client.PageRequest{Limit: 1, ToMs: timeMsMax, IsOldestFirst: isOldestFirst}
-			require.Equal(t, expectedCount, len(require.Value(collectFinalTrades(t.Context(), f.NewClient(), query, request))))
+			require.Equal(t, expectedCount, len(require.Value(new(Connector).collectFinalTrades(t.Context(), f.NewClient(), query, request))))
 		}
 	}
 }

@@ -6,6 +6,6 @@
 
 **Fix.** They wait for a complete history too.
 
-**Cost.** While the selected node lacks one, a ticker request ends with a timeout, as a request for trades does.
+**Cost.** While the selected node lacks one, a ticker request ends with a timeout, as a request for trades does. Since [CLIENT-820](CLIENT-820-market-data-during-a-backfill.md), that needs every node to lack one.
 
 **Test.** `TestTickerIsNotReadFromAnIncompleteHistory`.

@@ -47,6 +47,13 @@ func (a *Account) SelectHistory(ctx context.Context, afterHeight uint64) *client
 	return selectListHistory(ctx, a, afterHeight, a.readFillPage)
 }
 
+// SelectCompleteHistory returns a client of a node whose history has no gap, or else that of all nodes. Only tickers report every gap.
+func (a *Account) SelectCompleteHistory(ctx context.Context) *client.Client {
+	return selectListHistory(ctx, a, 0, func(ctx context.Context, node *client.Client, _ client.PageRequest) (*api.Page[api.Ticker], error) {
+		return node.ListTickers(ctx)
+	})
+}
+
 // servesNetwork reports whether node is known to serve the Account's network. A page does not name its network.
 func (a *Account) servesNetwork(ctx context.Context, node *client.Client) bool {
 	if _, isVerified := a.verifiedNodes.Load(node); isVerified {
