@@ -153,6 +153,12 @@ func (c *walletCall) findExchangeOutcome(ctx context.Context, included *proof.In
 	if _, err := c.sender.completeEvidence(ctx, c.client.caller.GetSelected(), query, evidence, reportDelay); err != nil {
 		return nil, err
 	}
+	// The receipt of a paid withdrawal has no header, so evidence would keep the time of the call's own EVM block.
+	timestampMs, err := c.wallet.FetchHeightTimeMs(ctx, included.Header.Height)
+	if err != nil {
+		return nil, err
+	}
+	included.Header.TimestampMs = timestampMs
 	if claimed, err := nodes.LookupTransaction(ctx, included.ID); err == nil { // It supplies only wording.
 		evidence.SetClaim(claimed)
 	}

@@ -208,3 +208,17 @@ func (w *Wallet) repeatBroadcast(ctx context.Context, sent *Sent) error {
 	}
 	return w.broadcast(ctx, sent)
 }
+
+// FetchHeightTimeMs returns the timestamp of a final height, which is that of its last EVM block. It repeats a failed read until ctx ends.
+func (w *Wallet) FetchHeightTimeMs(ctx context.Context, height uint64) (uint64, error) {
+	_, lastNumber := w.Network.EVM.GetBlockRange(height)
+	for {
+		header, err := w.Endpoint.GetHeader(ctx, lastNumber)
+		if err == nil {
+			return uint64(header.Timestamp) * ledger.SecondMs, nil
+		}
+		if !wait.Sleep(ctx, w.PollInterval) {
+			return 0, errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
