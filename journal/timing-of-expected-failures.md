@@ -39,3 +39,13 @@ The first version of `--trigger late` paused three signers, and passed in 3 of 1
 That can happen to the throttled signers too.
 
 The last four rows still have limits in seconds, so a host that stops for long enough can fail them. The remaining cases were not run under load.
+
+## Review
+
+Another model reviewed the three replacements. Each old case depended on the host's load, so it was wrong. None of the new ones was quite as strict.
+
+| Case | What it had lost | Change | Still lost |
+|---|---|---|---|
+| KNOWN-2 | A timer that fits an interval alone, but not after the block's transfer | `TestPartitionWithSlowBlockTransfersCostsOneBlock` gives the transfer 35% of the interval, on a simulated clock. With `collectionPercent` at 70 it fails, and `TestAnySplitOfThePeerLinksCostsOneBlock` passes. | A delay below 30 s outside the controller and the delivery engine, as in HTTP retries or the replicas' scheduler, and the processor time of a block |
+| KNOWN-10 | The test forged the leader's datagrams, so it would have missed a fix in the leader. | The leader's own code now sends them. With its congestion detection disabled, the test reports the bug as fixed, which the earlier one did not. | A fix in how real interfaces are sampled. A set-up error of the script now skips it. |
+| KNOWN-3 | No control showed that the stepping alone meets the deadline. | None. A copy without the late block took 40 blocks, in one run. | That real signers which stay throttled pay all refunds within 120 blocks. `TestStormWhileSignersBecomeSlowCostsTwoBlocks` covers slow signers on a simulated clock. |

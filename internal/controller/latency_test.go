@@ -105,6 +105,14 @@ func TestAnySplitOfThePeerLinksCostsOneBlock(t *testing.T) {
 	}
 }
 
+// KNOWN-2: the timers must leave time for the block's transfer, which takes 35% of an interval with 25 signers and blocks of 1 MiB.
+func TestPartitionWithSlowBlockTransfersCostsOneBlock(t *testing.T) {
+	n := newWarmNetwork(t, 25)
+	setBlockDelay(n.nodes, 35)
+	n.cutLinks(linkSilent, func(int, int) bool { return true })
+	n.requireLatency(16, 2, 2)
+}
+
 // Region 0 has the ledger. Region 1 is cut off from both, and region 2 reaches everything.
 func TestRegionReachesTheLedgerThroughAnotherRegion(t *testing.T) {
 	for name, state := range map[string]linkState{"refusing": linkRefusing, "silent": linkSilent} {

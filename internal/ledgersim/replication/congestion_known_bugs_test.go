@@ -7,15 +7,12 @@ import (
 	"github.com/kaldera-market/kaldera/internal/util/require"
 )
 
-// A leader whose inbound link is full sends such datagrams. The clock is simulated.
+// The leader sends its own datagrams, so a fix in either the leader or the followers ends this failure. The clock is simulated.
 func TestExpectedFailureDatagramsDelayNoFailoverFromAnUnreachableLeader(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		leadership, leader, followers := startEmulatedNetwork(t, 3).getRoles()
-		leader.stallConnections(time.Hour)
-		for sequence := range uint64(2 * failoverTimeout / TickInterval) {
-			deliverHeartbeats(leader.group.Peers.getDatagramKey(), sequence, leadership, followers)
-			time.Sleep(TickInterval)
-		}
+		_, leader, followers := startEmulatedNetwork(t, 3).getRoles()
+		startBursts(time.Hour, leader)
+		time.Sleep(2 * failoverTimeout)
 		require.ExpectedFailure(t, "KNOWN-10", !hasLeader(followers))
 	})
 }
