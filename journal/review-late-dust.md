@@ -21,7 +21,7 @@ A model that had written neither tested the fixes of LAST-721 and LAST-723, with
 | [DUST-801](bugs/DUST-801-verifiers-believe-empty-logs.md) | Fixed |
 | [DUST-802](bugs/DUST-802-fuzz-target-had-no-endpoint.md) | Fixed |
 
-No other model has tested those three changes.
+Another model [tested those three changes](review-fee-limit-and-empty-logs.md).
 
 ## The changed test
 

@@ -20,7 +20,7 @@ While the base fee swung between 38 and 326 gwei, with reorgs and killed deriver
 
 **Cost.** Above about 50 gwei the operators now pay the market's price, up to `--fee-cap-gwei`. Other relays do not yield to a lowered copy, so they send and cancel their own: `steady` wasted 3.4 of 8.2 million gas, and the other run 5.0 of 12.4 million.
 
-**What remains.** The first height is lost. The margins leave up to a third of the limit unused, and a batch above that waits with all later ones. Bundles had the same problem: [GAS-801](GAS-801-large-bundle-blocks-a-gateway.md).
+**What remains.** The first height is lost. The margins leave up to a third of the limit unused, and a batch above that waits with all later ones. Recipients can make a lowered call revert: [GAS-802](GAS-802-recipients-revert-a-lowered-batch.md). Bundles had the same problem: [GAS-801](GAS-801-large-bundle-blocks-a-gateway.md).
 
 **Tests.** `TestBatchThatFitsTheFeeLimitIsPaidAtAHighBaseFee`, `TestNextBatchDoesNotBlockAResumptionUnderTheFeeLimit` and `TestFeeLimitIsLearnedAgainWithinOneBlock` each fail without their part of the fix.
 No test fails without the resumption's larger margin. `TestExpectedFailureBatchJustWithinTheFeeLimitIsPaid` shows the unused part of the limit.

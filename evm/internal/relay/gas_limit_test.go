@@ -19,8 +19,8 @@ import (
 )
 
 // newFeeLimitFixture has geth's default fee limit, and a base fee within 1% of baseFeeGwei.
-func newFeeLimitFixture(t *testing.T, baseFeeGwei int64) *fixture {
-	f := newFixture(t, func(genesis *core.Genesis) { genesis.BaseFee = big.NewInt(4 * baseFeeGwei * params.GWei) })
+func newFeeLimitFixture(t *testing.T, baseFeeGwei int64, modifiers ...func(*core.Genesis)) *fixture {
+	f := newFixture(t, append(modifiers, func(genesis *core.Genesis) { genesis.BaseFee = big.NewInt(4 * baseFeeGwei * params.GWei) })...)
 	f.feeMax = params.Ether
 	computeRatio := func() float64 { return float64(baseFeeGwei*params.GWei) / float64(f.getNextBaseFee().Int64()) }
 	for computeRatio() < 0.99 { // An empty block lowers the base fee by an eighth, and a half-full one keeps it.

@@ -1,8 +1,14 @@
 package relay_test
 
 import (
+	"math/big"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/kaldera-market/kaldera/evm/contracts"
 	"github.com/kaldera-market/kaldera/evm/internal/evmtest"
 	"github.com/kaldera-market/kaldera/internal/util/require"
 	"github.com/kaldera-market/kaldera/ledger"
@@ -38,4 +44,35 @@ func TestExpectedFailureBatchJustWithinTheFeeLimitIsPaid(t *testing.T) {
 		f.expectPaid(payoutCount-1, 1)
 	}
 	require.ExpectedFailure(t, "DUST-800", !isPaid)
+}
+
+func TestExpectedFailureRecipientsCannotMakeALoweredBatchRevert(t *testing.T) {
+	const payoutCount = 56
+	f := newFeeLimitFixture(t, 200, func(genesis *core.Genesis) {
+		for index := range payoutCount {
+			genesis.Alloc[crypto.PubkeyToAddress(evmtest.DeriveWalletKey(evmtest.WalletCount+index).PublicKey)] = types.Account{Balance: new(big.Int).Lsh(big.NewInt(1), 80)}
+		}
+	})
+	coin, payouts := f.Coins[evmtest.StableCoin], f.NewPayouts(evmtest.StableCoin, 0, payoutCount, 1)
+	var mints, transfers []*types.Transaction
+	for index, payout := range payouts {
+		recipient := f.NewWallet(evmtest.WalletCount + index)
+		payout.Transfer.To = ledger.Address(recipient.Address)
+		mints = append(mints, require.Value(f.Wallets[1].SignCall(t.Context(), &coin.Token, 100_000, contracts.PlainToken.EncodeCall("mintTokens", recipient.Address, big.NewInt(1)))))
+		transfers = append(transfers, require.Value(recipient.SignCall(t.Context(), &coin.Token, 100_000, contracts.PlainToken.EncodeCall("transfer", f.Wallets[1].Address, big.NewInt(1)))))
+	}
+	f.mineWithFillers(mints, f.Head().GasLimit/2)
+	f.expectCode(0, f.SealBatch(payouts...).Sign(), ledger.SubmitAccepted)
+	f.runAtBaseFee(1)
+	f.runTurns(0)
+	// A transfer to an empty balance costs 17,100 gas more than the relay has measured.
+	receipts := f.MineTransactions(append(transfers, f.pending...)...)
+	require.Equal(t, payoutCount+1, len(receipts))
+	f.pending = nil
+	f.deriveBlocks()
+	f.runAtBaseFee(3)
+	for _, payout := range payouts {
+		require.Equal(t, 1, f.LoadBalance(evmtest.StableCoin, payout.Transfer.To))
+	}
+	require.ExpectedFailure(t, "GAS-802", receipts[payoutCount].Status == types.ReceiptStatusFailed)
 }
