@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -24,9 +25,9 @@ const (
 type rulesPoll struct {
 	genesisHash ledger.Hash
 	startTime   time.Time
-	// done is closed once acceptsConditions is set.
+	// acceptsConditions follows the answers so far. It is final once done is closed.
+	acceptsConditions atomic.Bool
 	done              chan struct{}
-	acceptsConditions bool
 }
 
 // rulesPollCache shares the last two rulesPolls among the Senders of one Client.
@@ -67,9 +68,9 @@ func (p *rulesPoll) countAnswers(ctx context.Context, nodes nodepool.Caller) {
 		case !network.Stale:
 			denyingCount++
 		}
+		p.acceptsConditions.Store(acceptingCount > 0 && acceptingCount >= denyingCount)
 		return max(acceptingCount, denyingCount) >= agreeingNodeCount
 	})
-	p.acceptsConditions = acceptingCount > 0 && acceptingCount >= denyingCount
 }
 
 // confirmConditions reports whether operations place an order that must get its conditions, whatever the selected node reports later.
@@ -81,8 +82,10 @@ func (s *Sender) confirmConditions(ctx context.Context, operations []ledger.Oper
 		return false, nil
 	}
 	poll := s.client.rulesPolls.joinPoll(ctx, s.client.caller, s.network.GenesisHash)
-	if err := waitForSignals(ctx, poll.done); err != nil {
+	waitCtx, cancel := nodepool.LimitPollWait(ctx)
+	defer cancel()
+	if err := waitForSignals(waitCtx, poll.done); err != nil && ctx.Err() != nil {
 		return false, err
 	}
-	return poll.acceptsConditions, nil
+	return poll.acceptsConditions.Load(), nil
 }

@@ -116,7 +116,7 @@ type Sender struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	workers  sync.WaitGroup
-	// accountReads shares one read among the transactions that a key rotation has outdated.
+	// accountReads shares one read among the transactions that a key rotation has outdated, and among interrupted sequence polls.
 	accountReads singleflight.Group
 	receiptSlots receiptSlotTable
 	// newestCall is the top of a lock-free stack of the calls that have started and have no ordinal yet.

@@ -36,7 +36,7 @@ func (s *Sender) getKnownSequences(address ledger.Address) (sequences laneSequen
 
 // confirmSequences returns claimed, which one node has reported, or else the numbers of two nodes that show a long gap below it.
 // A transaction behind that gap could not be signed again, because it stays valid. Only a claim that could leave such a gap costs reads,
-// and only if the client has two further nodes. It fails if ctx ends before the poll has a result.
+// and only if the client has two further nodes. If ctx ends before the poll has a result, it fails, and reads the account in the background.
 func (s *Sender) confirmSequences(ctx context.Context, address ledger.Address, claimed laneSequences) (laneSequences, error) {
 	// On an EVM chain only a gateway knows its own pending transactions, so honest nodes can contradict a true number.
 	canOverrule := s.client != nil && s.client.caller.Len() > agreeingNodeCount && !s.chainID.IsEVM()
@@ -61,6 +61,8 @@ func (s *Sender) confirmSequences(ctx context.Context, address ledger.Address, c
 	case denyingCount >= agreeingNodeCount:
 		return lower, nil
 	case acceptingCount < agreeingNodeCount && ctx.Err() != nil:
+		// Otherwise calls with a short timeout would each repeat the poll, and all fail.
+		s.accountReads.DoChan(address.String(), func() (any, error) { return nil, s.loadAccounts(s.lifetime, []ledger.Address{address}) })
 		return laneSequences{}, nodepool.GetContextError(ctx)
 	default:
 		return claimed, nil

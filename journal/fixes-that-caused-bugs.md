@@ -1,7 +1,7 @@
 # Fixes since 699c950e that caused new bugs
 
-**57 fixes caused 79 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 61 changes and 84 bugs.
-No release up to 0.5.0 has any of them. 5 are open: LAST-722, RULES-30, NODE-820, CALL-821 and OPS-800. Where a part of another remains, its row says so.
+**58 fixes caused 81 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 62 changes and 86 bugs.
+No release up to 0.5.0 has any of them. 6 are open: LAST-722, RULES-30, NODE-820, CALL-821, CALL-831 and OPS-800. Where a part of another remains, its row says so.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
 A fix that only left a part of its own bug is not listed. Nor is a bug that nobody traced to a fix, so the count is a lower bound. [correctness-round.md](correctness-round.md) has the earlier fixes.
@@ -15,8 +15,9 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | PAGE-7 | [PAGE-31](bugs/PAGE-31-old-tab-after-self-trade.md) | Fixed |
 | WALLET-3 | [CHECK-702](bugs/CHECK-702-memo-deposit-never-ends.md) | Fixed |
 | WEB-35 | [LAST-722](bugs/LAST-722-long-gap-ends-a-cancel.md) | Narrowed, and open |
-| LAST-711 | [CALL-820](bugs/CALL-820-silent-node-stalls-orders.md), [CALL-821](bugs/CALL-821-unused-node-claims-newer-rules.md) | CALL-820 is fixed, and CALL-821 open. |
+| LAST-711 | [CALL-820](bugs/CALL-820-silent-node-stalls-orders.md), [CALL-821](bugs/CALL-821-unused-node-claims-newer-rules.md), [CALL-831](bugs/CALL-831-poll-outlasts-a-call.md) | CALL-820 is fixed, CALL-831 narrowed, and CALL-821 open. LAST-722's fix shares CALL-831. |
 | LAST-722 | [CALL-823](bugs/CALL-823-cancel-waits-for-a-useless-poll.md), [CALL-824](bugs/CALL-824-honest-nodes-lower-a-sequence-number.md) | Fixed |
+| CALL-822 | [CALL-830](bugs/CALL-830-every-call-repeats-the-poll.md) | Fixed |
 | STREAM-4 | [CLIENT-600](bugs/CLIENT-600-no-probes-after-silence.md), [CLIENT-601](bugs/CLIENT-601-order-waits-for-frozen-handshake.md) | Fixed, except for one read of CLIENT-600 |
 | READ-6 | [READ-30](bugs/READ-30-outcome-with-payout-and-open-order.md) | Fixed |
 | STREAM-6 | [READ-31](bugs/READ-31-two-last-statements.md) | Fixed |

@@ -12,10 +12,23 @@ const (
 	polledNodesMax = 4
 )
 
+// minimumPollWait is the least timeout of LimitPollWait. A shorter one would leave the decision to the nearest node.
+const minimumPollWait = 250 * time.Millisecond
+
+// LimitPollWait returns a context that ends after half of the time until the deadline of ctx, so that a call can still execute
+// after it has waited for a silent node. The timeout is from minimumPollWait to PollTimeout.
+func LimitPollWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := PollTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, max(minimumPollWait, time.Until(deadline)/2))
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
 // PollNodes reads target from the selected node and the next ones at once, to check a statement that no proof supports. It passes each
-// answer to addAnswer, until that returns true, each node has answered or failed, or PollTimeout has passed. It changes no selection.
+// answer to addAnswer, until that returns true, each node has answered or failed, or LimitPollWait ends. It changes no selection.
 func PollNodes[T any](ctx context.Context, c Caller, target string, addAnswer func(*T) (isDecided bool)) {
-	ctx, cancel := context.WithTimeout(ctx, PollTimeout)
+	ctx, cancel := LimitPollWait(ctx)
 	defer cancel()
 	firstIndex, nodeCount := c.GetSelected(), min(c.Len(), polledNodesMax)
 	answers := make(chan *T, nodeCount)

@@ -36,3 +36,28 @@ func TestExpectedFailureEvictedTransactionLeavesStageMempool(t *testing.T) {
 	})
 	require.ExpectedFailure(t, "CALL-35", stage == api.StageMempool)
 }
+
+// A new process counts on from the pending number, so its cancel-all precedes the postponed orders of a killed one.
+func TestExpectedFailurePendingSequenceFollowsPostponedTransactions(t *testing.T) {
+	const admittedCount, transactionCount = 5, 20
+	var account ledger.Account
+	runWithFixture(t, 1, func(f *fixture) {
+		f.options.CheckTransaction = func(checked *Transaction) (refusal ledger.SubmitResult) {
+			if checked.Signed.Transaction.Sequence >= admittedCount {
+				checked.IsPostponed, refusal.Code = true, ledger.SubmitMempoolFull
+			}
+			return refusal
+		}
+		var transactions []*ledger.SignedTransaction
+		for sequence := range uint64(transactionCount) {
+			transactions = append(transactions, f.signOperations(0, sequence, order))
+		}
+		receipts := require.Value(f.submitRequest("client", transactions...))
+		time.Sleep(time.Second)
+		f.expectStage(api.StageMempool, receipts[:admittedCount]...)
+		f.expectStage(api.StageQueued, receipts[admittedCount:]...)
+		account.Address = f.keys[0].Address()
+		f.AdvancePendingSequences(&account)
+	})
+	require.ExpectedFailure(t, "CALL-825", account.PendingSequences[0] == admittedCount)
+}
