@@ -3,6 +3,8 @@ package snapshot
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,6 +22,12 @@ const ballotsSuffix = ".ballots"
 type ballotsFile struct {
 	Checkpoint protocol.Checkpoint      `json:"checkpoint"`
 	Voided     []registry.VoidedBallots `json:"voided"`
+	Checksum   uint32                   `json:"checksum"`
+}
+
+func computeBallotsChecksum(voided []registry.VoidedBallots) uint32 {
+	encoded, _ := json.Marshal(voided) // No field can fail.
+	return crc32.Checksum(encoded, castagnoli)
 }
 
 // saveVoidedBallots precedes the completion of the snapshot at snapshotPath. It writes nothing if request has no voided ballots.
@@ -27,7 +35,7 @@ func (s *Store) saveVoidedBallots(snapshotPath string, request *saveRequest, wri
 	if len(request.voidedBallots) == 0 {
 		return
 	}
-	encoded, _ := json.Marshal(ballotsFile{request.checkpoint, request.voidedBallots}) // No field can fail.
+	encoded, _ := json.Marshal(ballotsFile{request.checkpoint, request.voidedBallots, computeBallotsChecksum(request.voidedBallots)}) // No field can fail.
 	if err := errors.Join(os.MkdirAll(filepath.Dir(snapshotPath), 0o700), writeFile(snapshotPath+ballotsSuffix, encoded, 0o600)); err != nil {
 		s.logger.Warn("saving the voided ballots failed", "height", request.checkpoint.Height, "error", err)
 	}
@@ -43,6 +51,9 @@ func (s *Store) loadWithVoidedBallots(snapshotPath string) (*replay.Chain, error
 	encoded, err := os.ReadFile(snapshotPath + ballotsSuffix)
 	if err == nil {
 		err = json.Unmarshal(encoded, &saved)
+	}
+	if actual := computeBallotsChecksum(saved.Voided); err == nil && actual != saved.Checksum {
+		err = fmt.Errorf("checksum is %08x, expected %08x", actual, saved.Checksum)
 	}
 	if err == nil && saved.Checkpoint == chain.Head() {
 		chain.State().Signers().RestoreVoidedBallots(saved.Voided)

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"sync"
@@ -60,7 +61,9 @@ func TestSnapshotLoadsBesideAnInvalidBallotsFile(t *testing.T) {
 	n.voidBallot(22)
 	earlierPath, orphanPath := n.store.getPath(10)+ballotsSuffix, n.store.getPath(5)+ballotsSuffix
 	writeFile(t, orphanPath, nil)
-	for _, content := range [][]byte{[]byte("{"), require.Value(os.ReadFile(earlierPath))} {
+	intact := require.Value(os.ReadFile(n.store.getPath(20) + ballotsSuffix))
+	damaged := bytes.Replace(intact, []byte(`"Bond":0`), []byte(`"Bond":1`), 1) // One bit differs.
+	for _, content := range [][]byte{[]byte("{"), require.Value(os.ReadFile(earlierPath)), damaged} {
 		writeFile(t, n.store.getPath(20)+ballotsSuffix, content)
 		restarted := openNode(t, n.store.directory)
 		require.Equal(t, 20, restarted.chain.Head().Height)
