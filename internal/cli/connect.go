@@ -82,6 +82,26 @@ func (f *connectFlags) loadCredentials() (err error) {
 	return err
 }
 
+// selectNodes returns the view of nodes for the key's network. Without a network id it trusts them, because it could otherwise
+// never settle an unconfirmed order. A connector takes their word for every other outcome too, and sends no payment.
+func (f *connectFlags) selectNodes(command *cobra.Command, nodes *client.Client) (*client.Client, error) {
+	probe, err := connectToNetwork(command, nodes, f.key.path, func(selected *client.Client) (*client.Trader, error) {
+		nodes = selected
+		return selected.NewTrader(command.Context(), f.options.Key, client.TraderOptions{Account: f.options.Account})
+	})
+	if err != nil {
+		return nil, err
+	}
+	probe.Close()
+	if givenID, err := parseNetworkID(command); err != nil || !givenID.IsZero() || nodes.IsLoopback() {
+		return nodes, err
+	}
+	if stored, err := selectNetwork(probe.Network(), false, f.key.path); err != nil || !stored.ID.IsZero() {
+		return nodes, err
+	}
+	return nodes.WithTrustedNodes(), nil
+}
+
 func (f *connectFlags) openConnector(command *cobra.Command, nodes *client.Client) (_ *connect.Connector, err error) {
 	if timeout := f.options.RequestTimeout; timeout <= 0 || timeout > connect.RequestTimeoutMax {
 		return nil, fmt.Errorf("--timeout is %s, expected more than 0 and at most %s", timeout, connect.RequestTimeoutMax)
@@ -100,14 +120,9 @@ func (f *connectFlags) openConnector(command *cobra.Command, nodes *client.Clien
 		return nil, err
 	}
 	f.options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	probe, err := connectToNetwork(command, nodes, f.key.path, func(selected *client.Client) (*client.Trader, error) {
-		nodes = selected
-		return selected.NewTrader(command.Context(), f.options.Key, client.TraderOptions{Account: f.options.Account})
-	})
-	if err != nil {
+	if nodes, err = f.selectNodes(command, nodes); err != nil {
 		return nil, err
 	}
-	probe.Close()
 	nodeURLs, _ := command.Flags().GetStringSlice("node") // runWithClient has defined it.
 	for _, nodeURL := range nodeURLs {
 		node, err := client.New(nodeURL)
