@@ -213,3 +213,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-untried-fixes.md](review-untried-fixes.md): an independent test of earlier fixes to the EVM wallets, calls, the connector and the ledger's tools
 - [review-fee-limit-and-empty-logs.md](review-fee-limit-and-empty-logs.md): an independent test of lowered gas limits, bundles under the fee limit, and the verifiers' check of empty logs
 - [review-poll-timeouts.md](review-poll-timeouts.md): an independent test of the repaired polls with silent honest nodes and short timeouts
+- [review-connector-store-and-catalog.md](review-connector-store-and-catalog.md): an independent test of the connector's store after handovers, its tickers and amendments, and the clients' catalog after a listing

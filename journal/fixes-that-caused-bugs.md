@@ -1,6 +1,6 @@
 # Fixes since 699c950e that caused new bugs
 
-**58 fixes caused 81 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 62 changes and 86 bugs.
+**59 fixes caused 82 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 63 changes and 87 bugs.
 No release up to 0.5.0 has any of them. 6 are open: LAST-722, RULES-30, NODE-820, CALL-821, CALL-831 and OPS-800. Where a part of another remains, its row says so.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
@@ -50,6 +50,7 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | TOOL-33, fourth fix | [ROLE-701](bugs/ROLE-701-old-backup-needs-last-height.md) | Kept, as a documented break |
 | BOT-12 | [BOT-30](bugs/BOT-30-pruned-orders-preferred.md), [BOT-34](bugs/BOT-34-history-of-another-network.md) | Fixed |
 | BOT-34 | [CLIENT-801](bugs/CLIENT-801-later-network-id-excludes-history-nodes.md) | Fixed |
+| CLIENT-803 | [CLIENT-820](bugs/CLIENT-820-market-data-during-a-backfill.md) | Fixed |
 | BOT-2 and BOT-4 | [BOT-31](bugs/BOT-31-reader-adopts-switch.md) | Fixed for a kept directory. The rest is CONNECT-401. |
 | BOT-1 | [CONNECT-701](bugs/CONNECT-701-subscription-blocks-socket.md) | Fixed |
 | CONNECT-400 | [CCXT-700](bugs/CCXT-700-paginate-after-a-gap.md) | Fixed in the printed modules |
