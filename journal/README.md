@@ -214,3 +214,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-fee-limit-and-empty-logs.md](review-fee-limit-and-empty-logs.md): an independent test of lowered gas limits, bundles under the fee limit, and the verifiers' check of empty logs
 - [review-poll-timeouts.md](review-poll-timeouts.md): an independent test of the repaired polls with silent honest nodes and short timeouts
 - [review-connector-store-and-catalog.md](review-connector-store-and-catalog.md): an independent test of the connector's store after handovers, its tickers and amendments, and the clients' catalog after a listing
+- [review-restarts-in-a-stall-and-jitter.md](review-restarts-in-a-stall-and-jitter.md): an independent test of restarts in a stall, jitter with a slow link, and makers' streams

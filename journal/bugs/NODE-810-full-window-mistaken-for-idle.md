@@ -22,7 +22,7 @@ On real processes, a proxy passed 250 kB a second of 3,000 calls. Old and new ra
 The other three had no failed cancel, and a p99 of 1.35 s before and 1.09 and 1.53 s after. The pacer was not traced in that collapse, so this bug is only its likely cause.
 
 **Cost:** In the first of those pairs, the new build limited orders during a stall of the host before the fault, and the old one did not.
-A ledger that answers less than the minimum rate can still look idle. By reading, a queue that has reached the batches' timeout in another way can still last, because urgent lanes are resent without a limit.
+A ledger that answers less than the minimum rate can still look idle. By reading, a queue that has reached the batches' timeout in another way can still last, because urgent lanes are resent without a limit. A [later test](../review-restarts-in-a-stall-and-jitter.md#pacing) showed that behind a proxy which keeps abandoned requests.
 
 **The run with 3,771 failed cancels** in the [review of the pacing](../review-pruned-no-ops-and-pacing.md#node-602) was traced by reading only, and its cause is not established.
 It was seconds behind before the quota began. This bug fits that: without a limit, the queue at the ledger grows until batches reach their timeout of 5 s, and a batch without an answer never updates the pacer. But the other build had this bug too.
