@@ -215,3 +215,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-poll-timeouts.md](review-poll-timeouts.md): an independent test of the repaired polls with silent honest nodes and short timeouts
 - [review-connector-store-and-catalog.md](review-connector-store-and-catalog.md): an independent test of the connector's store after handovers, its tickers and amendments, and the clients' catalog after a listing
 - [review-restarts-in-a-stall-and-jitter.md](review-restarts-in-a-stall-and-jitter.md): an independent test of restarts in a stall, jitter with a slow link, and makers' streams
+- [review-ballots-stages-and-four-replicas.md](review-ballots-stages-and-four-replicas.md): an independent test of the `.ballots` files, the stage `queued` and four replicas
