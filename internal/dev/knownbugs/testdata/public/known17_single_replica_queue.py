@@ -74,7 +74,7 @@ def download_blocks(source_address: str) -> None:
 for function in (fill_block, submit_withdrawal):
     threading.Thread(target=repeat_each_interval, args=(function,), daemon=True).start()
 for index in range(0 if IS_CONTROL else READER_COUNT):
-    address = f"10.77.0.{100 + index % ADDRESS_COUNT}"
+    address = f"10.81.0.{100 + index % ADDRESS_COUNT}"
     run_command("ip", "address", "replace", f"{address}/24", "dev", "bridge0")
     threading.Thread(target=download_blocks, args=(address,), daemon=True).start()
 time.sleep(OBSERVATION_SECONDS)
