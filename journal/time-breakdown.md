@@ -283,12 +283,56 @@ The nodes' disks are busier than at 699c950e, and the cause was not traced.
 **Question.** Since the sixth table, forks start the backpressure again as promise N19 says, gateways pace their orders by a new signal ([NODE-603](bugs/NODE-603-jitter-mistaken-for-a-queue.md)), and the ledger selects small transactions differently.
 Do the crash, the peak, starved replicas and starved signers still behave as in that table? One machine showed no loss, but it holds 12 signers, a tenth of the state and no link limit, and its crash already meets the target that the reference network misses.
 
+544c8818 ran on 129 machines, and none was replaced. The order was: a crash; three peaks, starved replicas and starved signers on one chain; a crash of 699c950e; two crashes. Each crash had a new chain with the same seed of the forks.
+No run had a wrong answer. The clocks were set once, and the replica in B then seems to have drifted by up to 40 ms. That shifts the stages, but not the calls' latencies, which one clock measures.
+
+| | Limit | Peak, three runs | Crash, 699c950e | Crash, three runs |
+|---|---|---|---|---|
+| Withdrawal p99, slowest region, s | 0.65; 1.15 | 0.84, 0.84, 0.86 | 2.41 | **2.12, 2.02, 2.38** |
+| Of all withdrawals | | 0.83, 0.83, 0.85 | 2.02 | 1.69, 1.73, 2.29 |
+| Order p99, slowest region, s | 0.40; 0.9 | 0.55, 0.57, 0.58 | 1.09 | 0.73, 1.00, **4.34** |
+| Cancel p99 | | 0.55, 0.57, 0.57 | 1.09 | 0.72, 0.93, **1.26** |
+| First orders, p99, all regions | | 0.59, 0.59, 0.61 | | 1.05, 1.48, 2.34 |
+| Payouts in 1 block | | 100% each | 1% | 19%, 25%, 8% |
+| In 4 blocks; in 5 or more | | | 5%; 4% | 6%, 3%, 8%; 0.9%, 0, 0.8% |
+| The last refund, s | | | 49 | 39, 38, 39 |
+| Failed calls | | 0 | 0 | 0, 0, 7 |
+| The most cores that the host took from a replica, of 8; from a gateway, of 4 | | 0.7; 0.3 | 1.3; 0.5 | 0.6, 1.7, 3.7; 0.7, 1.2, 1.9 |
+
+In the third crash, the host took 3.7 cores from the replica in B, and orders waited longest in B. That fits the gateways' pacing, which holds orders back for a slow replica, but it was not traced. The seven failures were orders refused as `overloaded`.
+Building the state took 27 to 33 s four times, and 289 s before the second of the new crashes. The cause is unknown; one set-up of 699c950e in the sixth table was also late.
+
+| Median and slowest 1%, ms after the block's timestamp | Limit | The third peak | Crash, 699c950e | The second crash | The third crash |
+|---|---|---|---|---|---|
+| The leader has built the block | 0 | 7, 11 | 6, 58 | 7, 60 | 7, 60 |
+| It has committed it | 70 | 94, 107 | 92, 171 | 95, 177 | 95, 180 |
+| Arrived at half of the signers | 42 | 89, 100 | 114, 672 | 84, 391 | 104, 633 |
+| At 90% | 77 | 115, 131 | 162, 773 | 124, 704 | 155, 734 |
+| At the last | 77 | 122, 142 | 176, 818 | 134, 833 | 174, 799 |
+| Signed by half | 42 | 131, 146 | 171, 827 | 137, 519 | 152, 718 |
+| By 90% | 77 | 161, 175 | | | |
+| By the last | 77 | 196, 290 | | | |
+| The batch is in the mempool | 82 | 185, 204 | 297, 724 | 248, 405 | 269, 514 |
+| First 90%: waiting; verifying or behind; computing | | 89; 3; 37 | | | |
+| Last 10%: a late block; a slower machine | | 72%; 28% | | | |
+| Applied by half of the gateways | | 139, 161 | 179, 678 | 147, 534 | 177, 555 |
+| A signer's cores; Mbit/s sent; disk busy | | 0.44; 17; 6% | 0.49; 2; 0% | 0.47; 19; 5% | 0.49; 19; 4% |
+| A gateway's | | 1.68; 18; 8% | 1.50; 16; 1% | 1.74; 21; 6% | 2.04; 24; 5% |
+| The leader's | | 2.15; 96; 3% | 2.35; 216; 2% | 2.36; 109; 3% | 2.34; 112; 3% |
+
+| One run each, at the peak | Result |
+|---|---|
+| The replicas get half of the processor time that they need | Cancel p99 0.99 s, no failed cancel, and at least 67% of the calls completed in every 3 s. Accepted orders waited up to 11 s at the p99. |
+| 45 signers get half | Withdrawal p99 3.62 s; cancel p99 0.67 s. 314,000 orders and ladders were refused, deposits waited up to 15 s at the p99, and ten signers were suspended. |
+
+**Answer.** The changes cost nothing that these runs show. The peak met its target on these machines, and the crash missed its own as before.
+
 ## What stands in the way
 
 - **A fork costs a withdrawal 4 blocks in the crash.** With a quarter of the signers out, the batch needs region C, and reaches the leader after 241 to 279 ms. So a payout usually takes 2 blocks, and a fork of depth 2 repeats those.
-  7 to 9% of the payouts took 4 blocks, which with the wait for a block and the round trips is 1.3 to 1.6 s. Meeting 1.5 s needs the batch about 40 ms sooner, or signatures that survive a fork.
+  3 to 9% of the payouts took 4 blocks, which with the wait for a block and the round trips is 1.3 to 1.6 s. Meeting 1.5 s needs the batch about 40 ms sooner, or signatures that survive a fork.
 - **Signers wait 100 ms for a block, against a limit of 42 to 77.** The leader commits at 90 ms, and no signer starts before its replica knows that. Applying a block before its commit would hide most of the replay's 30 to 39 ms. It is not built.
 - **A few withdrawals in one region decide the p99.** A region has only 220 to 290 in a run, so its p99 is the third slowest. In two crash runs, four in B took 2.1 to 2.4 s, although one of those runs had no payout above 4 blocks. They were not traced.
-- **C at the peak** missed 0.9 s in both runs that were the first load on their chain, and met it in the one that followed another. All calls were slowest in the first 3 s of those runs, which suggests cold gateways. That was not isolated.
+- **C at the peak** missed 0.9 s in the two runs of the sixth table that were the first load on their chain. Their first 3 s were the slowest, which suggested cold gateways. The seventh table's first load met the target, so the machines are as likely a cause.
 - **Full blocks of crossing ladders** take 202 to 243 ms of the 250 on an idle machine, and more than the interval on a busy one.
 - **The reserve for deposits** takes 100 slots of every fifth block, so a bank run can use at most 95.5%.
