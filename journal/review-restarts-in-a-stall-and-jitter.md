@@ -26,7 +26,7 @@ In `fast`, one gateway got 2,000 calls a second, and a proxy passed 170 kB a sec
 | The link also stops for 6 s | 137, and it did not recover | 11 |
 | The same, but the proxy discards the queued bytes of a closed connection | 0 | 7.3 |
 
-**Open lead.** Once the proxy's queue exceeds the batches' timeout of 5 s, no answer arrives again: the gateway sends each batch to several replicas and repeats it, and the pacer only changes with an answer.
+**[NODE-821](bugs/NODE-821-gateway-keeps-a-slow-link-full.md), open.** Once the proxy's queue exceeds the batches' timeout of 5 s, no answer arrives again: the gateway sends each batch to several replicas and repeats it, and the pacer only changes with an answer.
 The failed runs without a trace look the same. That proxy has an unbounded queue that keeps abandoned requests, and the fault was not shown without one. A real shaped link was not available.
 
 Without the slow link, 200 ms of jitter failed none of 31,821 calls, and forks none of 62,082. A mirror and nginx pass the service time on.

@@ -6,4 +6,4 @@
 
 **Fix:** None was attempted, because it needs a new view on the page.
 
-**Test:** None.
+**Test:** `web/page/test/known-bugs.test.ts` shows that the transfer history has no list of fees.

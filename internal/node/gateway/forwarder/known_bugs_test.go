@@ -61,3 +61,27 @@ func TestExpectedFailurePendingSequenceFollowsPostponedTransactions(t *testing.T
 	})
 	require.ExpectedFailure(t, "CALL-825", account.PendingSequences[0] == admittedCount)
 }
+
+// The pacer changes only with an answer. On a link that keeps the bytes of abandoned requests, these repetitions and their
+// hedged copies keep the queue above callTimeout.
+func TestExpectedFailureTimeoutsLowerThePacedRate(t *testing.T) {
+	const transactionCount, timeoutCount, pacedBytesPerSecond = 200, 12, 4 * pacedBytesPerSecondMin
+	stepped := newSteppedPool()
+	for sequence := range uint64(transactionCount) {
+		stepped.submitAs(senderKey, sequence, newFiller(ledger.DataBytesMax))
+	}
+	stepped.pacer.bytesPerSecond, stepped.pacer.congestionScore = pacedBytesPerSecond, congestionScoreMax
+	var sentBytes []int
+	for now := time.Now().Add(callTimeout); len(sentBytes) < timeoutCount; now = now.Add(callTimeout) {
+		workBytes := 0
+		if taken := stepped.takeBatch(batchTransactionsMax, batchBytesMax, now); taken != nil {
+			workBytes = taken.workBytes
+			stepped.recordResults(taken, nil, now.Add(callTimeout))
+		}
+		sentBytes = append(sentBytes, workBytes)
+	}
+	if sentBytes[0] == 0 {
+		t.Fatal("the pool sent no first batch")
+	}
+	require.ExpectedFailure(t, "NODE-821", stepped.pacer.bytesPerSecond == pacedBytesPerSecond && slices.Min(sentBytes) > sentBytes[0]/2)
+}
