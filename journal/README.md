@@ -212,6 +212,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-role-after-a-closing.md](review-role-after-a-closing.md): an independent test of the custody role on upgraded, rebuilt and restored replicas, and why its two fixes stay
 - [review-untried-fixes.md](review-untried-fixes.md): an independent test of earlier fixes to the EVM wallets, calls, the connector and the ledger's tools
 - [review-fee-limit-and-empty-logs.md](review-fee-limit-and-empty-logs.md): an independent test of lowered gas limits, bundles under the fee limit, and the verifiers' check of empty logs
+- [review-split-bundles.md](review-split-bundles.md): an independent test of split bundles, of the verifiers behind a faulty backend, and of the tests of the custody role's revert
 - [review-poll-timeouts.md](review-poll-timeouts.md): an independent test of the repaired polls with silent honest nodes and short timeouts
 - [review-connector-store-and-catalog.md](review-connector-store-and-catalog.md): an independent test of the connector's store after handovers, its tickers and amendments, and the clients' catalog after a listing
 - [review-restarts-in-a-stall-and-jitter.md](review-restarts-in-a-stall-and-jitter.md): an independent test of restarts in a stall, jitter with a slow link, and makers' streams

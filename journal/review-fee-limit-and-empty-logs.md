@@ -23,7 +23,7 @@ Each row is one run.
 | [GAS-801](bugs/GAS-801-large-bundle-blocks-a-gateway.md) | Fixed. Twelve bursts of 80 KB then executed within 3 s each, between 120 and 400 gwei, with reorgs and a restart. |
 | [GAS-802](bugs/GAS-802-recipients-revert-a-lowered-batch.md) | Open |
 
-No other model has tested those two fixes.
+[Another model](review-split-bundles.md) has tested those two fixes.
 
 At 200 gwei, a withdrawal took 3 heights without any fault, and one reading of the nodes' status was `stalled` with no payout unpaid. DUST-800's row now says so.
 A relay also logs once a minute that the fee limit excludes the full gas limit, although it pays with a lower one.

@@ -11,6 +11,6 @@ The same cancel now takes 2 s. Nothing changes for an endpoint that refuses noth
 
 **Cost.** 21,000 gas for each cancellation and each further bundle. A successor in a later bundle is paid for twice.
 
-**Limit.** A bundle that pays the base fee, but not the tip of full blocks, is not split.
+**Limit.** A bundle that pays the base fee, but not the tip of full blocks, is not split. A tester found [GAS-810](GAS-810-oversized-transactions-fill-the-pool.md) and [GAS-811](GAS-811-bundle-neither-raised-nor-cancelled.md).
 
 **Tests.** The three tests of `bundle_fee_limit_test.go` fail without the fix.

@@ -59,10 +59,18 @@ func (w *Wallet) GetGasMax() uint64 {
 	return uint64(math.Min(w.limits.feeMax/float64(price), math.MaxUint32))
 }
 
-// CancelExcludedCalls cancels each pending transaction above GetGasMax, which blocks all later ones, and returns their nonces.
+// isExcluded reports whether the endpoint's fee limit keeps sent, and every replacement with its gas limit, below the base fee.
+func (w *Wallet) isExcluded(sent *sentTransaction) bool {
+	gasMax, feeCap := w.GetGasMax(), GetFees(sent.Transaction).Cap
+	if gasMax == math.MaxUint64 || sent.Gas() <= params.TxGas {
+		return false
+	}
+	return sent.Gas() > gasMax || (feeCap < w.market.baseFee+w.limits.tipMin && feeCap*replacementPercentMin > 100*w.getPriceMax(sent.Gas()))
+}
+
+// CancelExcludedCalls cancels each pending transaction that the fee limit excludes, which blocks all later ones, and returns their nonces.
 func (w *Wallet) CancelExcludedCalls(ctx context.Context) (nonces []uint64, err error) {
-	gasMax := max(w.GetGasMax(), params.TxGas)
-	excluded := slices.DeleteFunc(slices.Clone(w.unfinalized), func(sent *sentTransaction) bool { return sent.Gas() <= gasMax })
+	excluded := slices.DeleteFunc(slices.Clone(w.unfinalized), func(sent *sentTransaction) bool { return !w.isExcluded(sent) })
 	if len(excluded) == 0 {
 		return nil, nil
 	}
