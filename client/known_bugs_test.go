@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kaldera-market/kaldera/api"
@@ -101,5 +103,33 @@ func TestExpectedFailureUnusedNodeOfTwoCannotAddConditionsUnderOlderRules(t *tes
 		f.memoryNodes.rulesVersion.Store(protocol.ConditionsRulesVersion - 1)
 		f.alterResource = reportConditionsAtSecondNode
 		require.ExpectedFailure(t, "CALL-821", !f.readConditions(protocol.PlaceOrder{}).IsZero())
+	})
+}
+
+// blockingContext blocks in Done until resume is closed, like a goroutine that the scheduler has preempted there.
+type blockingContext struct {
+	context.Context
+	resume chan struct{}
+}
+
+func (c blockingContext) Done() <-chan struct{} {
+	<-c.resume
+	return c.Context.Done()
+}
+
+func TestExpectedFailureCancelCoversAnOrderThatIsPreemptedAtItsStart(t *testing.T) {
+	runWithTrader(t, TraderOptions{}, func(t *testing.T, f *traderFixture) {
+		ctx := blockingContext{t.Context(), make(chan struct{})}
+		getOrderError := f.startCall(func() (*api.TransactionLookup, error) {
+			return f.PlaceOrder(ctx, Order{Market: "KAL/COIN", Side: protocol.Sell, Price: "4", Quantity: "1"})
+		})
+		getCancelError := f.startOperation(protocol.CancelAll{Market: protocol.AllMarkets})
+		f.base.produceBlocks(finalBlocks)
+		cancelErr := getCancelError()
+		close(ctx.resume)
+		require.NoError(t, cancelErr)
+		synctest.Wait()
+		f.base.produceBlocks(finalBlocks)
+		require.ExpectedFailure(t, "CLIENT-832", getOrderError() == nil)
 	})
 }

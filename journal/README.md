@@ -215,5 +215,6 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-split-bundles.md](review-split-bundles.md): an independent test of split bundles, of the verifiers behind a faulty backend, and of the tests of the custody role's revert
 - [review-poll-timeouts.md](review-poll-timeouts.md): an independent test of the repaired polls with silent honest nodes and short timeouts
 - [review-connector-store-and-catalog.md](review-connector-store-and-catalog.md): an independent test of the connector's store after handovers, its tickers and amendments, and the clients' catalog after a listing
+- [review-last-client-fixes.md](review-last-client-fixes.md): an independent test of the last fixes to the connector and the Go client before 0.6.0
 - [review-restarts-in-a-stall-and-jitter.md](review-restarts-in-a-stall-and-jitter.md): an independent test of restarts in a stall, jitter with a slow link, and makers' streams
 - [review-ballots-stages-and-four-replicas.md](review-ballots-stages-and-four-replicas.md): an independent test of the `.ballots` files, the stage `queued` and four replicas
