@@ -209,7 +209,6 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-witness-and-lane-turns.md](review-witness-and-lane-turns.md): an independent test of the witness after a theft, the custody role after a closing, and lane turns
 - [review-polls-and-unpaid-lanes.md](review-polls-and-unpaid-lanes.md): an independent test of the polls for the rules version and the sequence number, unpaid lanes and dropped transactions
 - [review-role-after-a-closing.md](review-role-after-a-closing.md): an independent test of the custody role on upgraded, rebuilt and restored replicas, and why its two fixes were undone
-- [review-role-after-a-closing.md](review-role-after-a-closing.md): an independent test of the custody role on upgraded, rebuilt and restored replicas, and why its two fixes stay
 - [review-untried-fixes.md](review-untried-fixes.md): an independent test of earlier fixes to the EVM wallets, calls, the connector and the ledger's tools
 - [review-fee-limit-and-empty-logs.md](review-fee-limit-and-empty-logs.md): an independent test of lowered gas limits, bundles under the fee limit, and the verifiers' check of empty logs
 - [review-split-bundles.md](review-split-bundles.md): an independent test of split bundles, of the verifiers behind a faulty backend, and of the tests of the custody role's revert

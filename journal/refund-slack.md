@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief allows 40 blocks for a refund, and 20,000 refunds need all of them. Version 5 missed that in two ways.
+P2 allows 40 blocks for a refund, and 20,000 refunds need all of them. Version 5 missed that in two ways.
 
 - Paced batches left 100 slots empty. 5,000 refunds and, 10 blocks later, 19,950 took 42 blocks without a fault (RULES-1).
 - An eviction planned all 20,000 transfers although larger bids would have needed fewer. Six forks then made it 48 blocks (KNOWN-3).

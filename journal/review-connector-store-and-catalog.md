@@ -7,7 +7,7 @@ One fix had caused a new bug. The same model then fixed all five finds, and no o
 |---|---|---|
 | CLIENT-800 | Stores of 0.5.0 from before and after a handover, a second handover, and two networks with one directory | Each network has its own store. A second handover hid one: [CLIENT-821](bugs/CLIENT-821-store-of-an-earlier-handover.md). |
 | CLIENT-801 | Read only. The genesis hash comes from the node's descriptor. | No find |
-| CLIENT-803 | A network without trades, a first node without trading history, and one that backfills | The last failed every ticker, which the fix caused, and streamed a wrong one: [CLIENT-820 and CLIENT-822](bugs/CLIENT-820-market-data-during-a-backfill.md). |
+| CLIENT-803 | A network without trades, a first node without trading history, and one that backfills | The last failed every ticker, which the fix caused, and streamed a wrong one: [CLIENT-820](bugs/CLIENT-820-market-data-during-a-backfill.md) and [CLIENT-822](bugs/CLIENT-822-streamed-ticker-during-a-backfill.md). |
 | CLIENT-802, CLIENT-804, CLIENT-805 | A swap, a deposit's memo and a cancel-all, while a proxy delayed, failed or falsified the catalog | Held. See below. |
 | CLIENT-806 | Amendments with forks: after partial fills, three at once, of a stop, while the connector was down, and against a cancel | The stream agreed with `fetchOrder`, but an event's time went back: [CLIENT-823](bugs/CLIENT-823-time-of-an-amendment.md). |
 | CALL-811 | A closing by vote | `shutdown` at its end |
