@@ -1,7 +1,7 @@
 # An independent test of restarts in a stall, jitter and makers' streams
 
 A model that had written none of them tested the fixes of TABLE-700, CORE-800, NODE-603, NODE-810 and LIMIT-14, with separate processes on one busy machine.
-One caused a new bug, [NODE-820](bugs/NODE-820-restart-in-a-stall-blocks-cancels.md). The same model narrowed it, so that change has had no independent test.
+One caused a new bug, [NODE-820](bugs/NODE-820-restart-in-a-stall-blocks-cancels.md). The same model narrowed it, and [another tested that change](review-restored-nodes.md).
 
 ## Restarts in a stall
 
