@@ -1,7 +1,9 @@
 # Fixes since 699c950e that caused new bugs
 
-**59 fixes caused 82 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 63 changes and 87 bugs.
-No release up to 0.5.0 has any of them. 6 are open: LAST-722, RULES-30, NODE-820, CALL-821, CALL-831 and OPS-800. Where a part of another remains, its row says so.
+**61 fixes caused 84 new bugs.** The last 4 rows are other changes, which caused 5 more, so the total is 65 changes and 89 bugs.
+No release up to 0.5.0 has any of them. 7 are open: LAST-722, RULES-30, NODE-820, CALL-821, CALL-831, OPS-800 and GAS-802. Where a part of another remains, its row says so.
+
+Nine of those fixes followed bd14aac3, and caused 13 of the bugs: those of LAST-711, LAST-722, CALL-822, TABLE-700 (the second), CORE-801, OPS-800, ROLE-800, CLIENT-803 and DUST-800.
 
 A model compiled this from the reviews and the bugs' files. Each attempt at one bug counts as a fix, and two reports of one bug count once.
 A fix that only left a part of its own bug is not listed. Nor is a bug that nobody traced to a fix, so the count is a lower bound. [correctness-round.md](correctness-round.md) has the earlier fixes.
@@ -32,6 +34,7 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | NODE-401 | [PUSH-701](bugs/PUSH-701-gateways-alternate-between-mirrors.md) | Reverted |
 | TABLE-700 | [LAST-720](bugs/LAST-720-restarted-node-reports-stall-early.md) | Fixed |
 | TABLE-700, second fix | [NODE-820](bugs/NODE-820-restart-in-a-stall-blocks-cancels.md) | Narrowed, and open |
+| CORE-801 | [LEADS-820](bugs/LEADS-820-ballots-file-without-checksum.md) | Fixed |
 | NODE-82: the provisional state | [A node deleted the only proof of a loss](bugs/NODE-82-live-peers-supply-abandoned-blocks.md) | Reverted |
 | REPLICA-14, second fix | [An unelected node never caught up](bugs/REPLICA-14-restarted-node-misses-loss.md) | Fixed |
 | REPLICA-14, third fix | [A node with lost blocks stayed live](bugs/REPLICA-14-restarted-node-misses-loss.md) | Fixed once an endpoint answers |
@@ -60,6 +63,7 @@ A fix that only left a part of its own bug is not listed. Nor is a bug that nobo
 | RULES-8 | [BIDS-700](bugs/BIDS-700-rejected-replacement-evicts.md), [BIDS-701](bugs/BIDS-701-reduced-bid-displaces.md) | Fixed |
 | RULES-3 | [BIDS-702](bugs/BIDS-702-manual-names-a-missing-command.md) | Fixed |
 | EXTERN-1 and EXTERN-4 | [CHAIN-32](bugs/CHAIN-32-suggested-tip.md) | Fixed |
+| DUST-800 | [GAS-802](bugs/GAS-802-recipients-revert-a-lowered-batch.md) | Open |
 | EXTERN-5, second fix | [LAG-700](bugs/LAG-700-large-receipts-end-the-audit.md) | Fixed |
 | LAG-700 | [LAST-723](bugs/LAST-723-audit-trusts-empty-logs.md) | Fixed |
 | CHAIN-2, second fix | [LAG-702](bugs/LAG-702-slow-finality-suspends-a-signer.md) | Fixed |

@@ -1,4 +1,4 @@
-# CLIENT-252: With short blocks, two honest nodes can dispute the switch (open)
+# CLIENT-252: With short blocks, two honest nodes could dispute the switch
 
 **Found by:** A model that tested the fixes of CLIENT-91. b2e4ccc reported no dispute.
 
@@ -7,7 +7,9 @@ The CLI and the TypeScript client set the switch but returned an error, and `can
 
 **Cause:** `contradictsHeight`, and `findDispute` in TypeScript, tolerate 4 blocks plus the elapsed time. A node that is not stale can lag by 10 s.
 
-**Why it is open:** A client gets the same answers from a node that lags and from one that understates its height. A tolerance of 10 s would let that node move the switch as far
+**Why it stayed open at first:** A client gets the same answers from a node that lags and from one that understates its height. A tolerance of 10 s would let that node move the switch as far
 without an error, so none was built.
 
-**Test:** `TestHonestLagDisputesNoSwitch` is an expected failure.
+**Fix:** Deadlines are now [signed times](../../docs/exchange-rules.md#deadlines), so the clients compare no heights.
+
+**Test:** `TestDeadlineDependsOnNoNode`.
