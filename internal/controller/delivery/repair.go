@@ -122,10 +122,9 @@ func (e *Engine) repairShards(of *coding) {
 func (e *Engine) listMissingIndexes(of *coding) (unexpected, expected []int) {
 	forwarders := make(map[shard.OwnerID]bool, len(e.peers))
 	for _, owner := range e.peers {
-		if !owner.isBanned && owner.status.forwardsShards(of.entry.Height) {
-			for _, id := range e.view.Sources[owner.key] {
-				forwarders[id] = true
-			}
+		// A peer authenticates with its key in the active authority unless it has lost that key. It may not hold its operator's other keys.
+		if owner.isElected && !owner.isBanned && owner.status.forwardsShards(of.entry.Height) {
+			forwarders[shard.ComputeOwnerID(owner.key)] = true
 		}
 	}
 	for index, stored := range of.shards {
