@@ -212,6 +212,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-untried-fixes.md](review-untried-fixes.md): an independent test of earlier fixes to the EVM wallets, calls, the connector and the ledger's tools
 - [review-fee-limit-and-empty-logs.md](review-fee-limit-and-empty-logs.md): an independent test of lowered gas limits, bundles under the fee limit, and the verifiers' check of empty logs
 - [review-split-bundles.md](review-split-bundles.md): an independent test of split bundles, of the verifiers behind a faulty backend, and of the tests of the custody role's revert
+- [review-cancelled-bundles.md](review-cancelled-bundles.md): an independent test of bundles that the fee limit keeps from rising, and of the voided ballots' checksum
 - [review-poll-timeouts.md](review-poll-timeouts.md): an independent test of the repaired polls with silent honest nodes and short timeouts
 - [review-connector-store-and-catalog.md](review-connector-store-and-catalog.md): an independent test of the connector's store after handovers, its tickers and amendments, and the clients' catalog after a listing
 - [review-last-client-fixes.md](review-last-client-fixes.md): an independent test of the last fixes to the connector and the Go client before 0.6.0

@@ -21,7 +21,7 @@ In the first four rows, ten lanes submitted two transactions of 4 KB each, at ab
 | Find | State |
 |---|---|
 | [GAS-810](bugs/GAS-810-oversized-transactions-fill-the-pool.md) | Open |
-| [GAS-811](bugs/GAS-811-bundle-neither-raised-nor-cancelled.md) | Fixed. No other model has tested that fix. |
+| [GAS-811](bugs/GAS-811-bundle-neither-raised-nor-cancelled.md) | Fixed, and [tested by another model](review-cancelled-bundles.md). |
 
 ## The tests of the custody role's revert
 

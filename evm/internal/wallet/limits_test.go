@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"context"
 	"fmt"
 	"math/big"
 	"testing"
@@ -127,4 +128,36 @@ func TestSuggestedTipAtMostDoublesTheEndpointsLeastTip(t *testing.T) {
 		t.Fatalf("the tip is %d wei, expected at most twice the endpoint's least tip of 5 gwei", tip)
 	}
 	f.expectInclusion()
+}
+
+// recordingEndpoint keeps the last transaction that Endpoint has accepted.
+type recordingEndpoint struct {
+	wallet.Endpoint
+	last *types.Transaction
+}
+
+func (e *recordingEndpoint) SendTransaction(ctx context.Context, transaction *types.Transaction) error {
+	err := e.Endpoint.SendTransaction(ctx, transaction)
+	if err == nil {
+		e.last = transaction
+	}
+	return err
+}
+
+func TestExpectedFailureWaitingOfferReachesTheCap(t *testing.T) {
+	isBelowCap := func(t *testing.T, capGwei uint64) bool {
+		f := newFixture(t, 0, 100)
+		endpoint := &recordingEndpoint{Endpoint: f.Chain}
+		sender := wallet.New(endpoint, geth.ChainNumber, evmtest.DeriveWalletKey(1), wallet.Fees{Tip: params.GWei, Cap: capGwei * params.GWei})
+		require.NoError(t, sender.UpdateFees(t.Context(), 1))
+		require.Value(sender.SendCall(t.Context(), &common.Address{1}, params.TxGas, nil))
+		for range 8 {
+			f.MineEmptyBlocks(1)
+			require.NoError(t, sender.UpdateFees(t.Context(), 1))
+		}
+		return wallet.GetFees(endpoint.last).Cap < capGwei*params.GWei*99/100
+	}
+	// The first offer is 176 gwei, and replacements offer 202 and 233.
+	t.Run("228 gwei", func(t *testing.T) { require.Equal(t, false, isBelowCap(t, 228)) })
+	t.Run("250 gwei", func(t *testing.T) { require.ExpectedFailure(t, "GAS-820", isBelowCap(t, 250)) })
 }
