@@ -1,7 +1,7 @@
 # Review: the connector's store, tickers and amendments, and the clients' catalog
 
 A model that wrote none of them tested the fixes of CLIENT-800 to CLIENT-806 and CALL-811. It ran a ledger, four nodes, connectors and both clients as separate processes, with the unmodified `ccxt` package.
-One fix had caused a new bug. The same model then fixed all five finds, and no other has tested those fixes.
+One fix had caused a new bug. The same model then fixed all five finds, and [another tested those fixes](review-last-client-fixes.md).
 
 | Fix | Test | Result |
 |---|---|---|

@@ -17,4 +17,4 @@ One connector order with a paused second node took 3 s instead of 0.75 s. That d
 
 The changed `TestOneNodeCannotLowerAHighSequenceNumber` is as strict as before: it also requires that there is no error.
 
-**Not tried:** the page in a browser (its client ran in Node.js), a Go successor on geth, forks during a poll, more than three listed nodes, and the standard profile. No second model has tested the fixes of CALL-830 and CALL-831.
+**Not tried:** the page in a browser (its client ran in Node.js), a Go successor on geth, forks during a poll, more than three listed nodes, and the standard profile. [Another model](review-last-client-fixes.md) has since tested these polls with short timeouts.
