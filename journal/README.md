@@ -219,3 +219,4 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [review-restarts-in-a-stall-and-jitter.md](review-restarts-in-a-stall-and-jitter.md): an independent test of restarts in a stall, jitter with a slow link, and makers' streams
 - [review-ballots-stages-and-four-replicas.md](review-ballots-stages-and-four-replicas.md): an independent test of the `.ballots` files, the stage `queued` and four replicas
 - [review-restored-nodes.md](review-restored-nodes.md): an independent test of nodes that restart before, during and after a stall, in both profiles and on geth
+- [review-shards-of-lost-keys.md](review-shards-of-lost-keys.md): an independent test of sharded blocks while signers replace kept or lost keys
