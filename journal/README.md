@@ -146,6 +146,7 @@ code of its time. The [manual](../README.md#documentation) describes the present
 - [mutation-testing.md](mutation-testing.md): finding the safety checks that no test covered
 - [independent-check.md](independent-check.md): the black-box check of the promises, and its runs
 - [release-check.md](release-check.md): fuzzing the new decoders, installing, and following the operator's guide
+- [final-check.md](final-check.md): the recorded requests, seeds, scripts and benchmarks of the finished 0.6.0
 - [correctness-round.md](correctness-round.md): the regressions that fixes caused, and the checks that changed with them
 - [earlier-limits.md](earlier-limits.md): how each fault ended that the known issues of 0.5.0 lacked
 - [fixes-that-caused-bugs.md](fixes-that-caused-bugs.md): each fix since 699c950e that caused a new bug, and that bug's state
