@@ -1,6 +1,6 @@
 # The checks of the finished 0.6.0
 
-Every check ran on the product source of 570cac29; later commits change only tests and documents. Each ran once unless it says otherwise. All testers were models.
+Every check ran on the product source of 570cac29. The only later change to it is the fix of [NODE-840](bugs/NODE-840-successor-loses-a-check.md), which CI found afterwards. Each ran once unless it says otherwise. All testers were models.
 
 ## Recorded requests under faults
 

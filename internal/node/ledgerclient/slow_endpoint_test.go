@@ -145,6 +145,7 @@ func TestFollowerKeepsUpIfAnyStreamIsFastEnough(t *testing.T) {
 		"slow frames that keep up":          {first: streamTiming{frameDuration: 2900 * time.Millisecond}},
 		"frames slower than the ledger":     {first: streamTiming{frameDuration: 12 * time.Second}, switchCountMax: 3},
 		"stream that closes before a stall": {streamTiming{startDelay: time.Hour, lifetime: 1500 * time.Millisecond}, streamTiming{startDelay: 1400 * time.Millisecond}, 3},
+		"stream that closes before a check": {streamTiming{startDelay: time.Hour, lifetime: 1499 * time.Millisecond}, streamTiming{startDelay: 1400 * time.Millisecond}, 3},
 		"congestion on both streams":        {streamTiming{startDelay: 3 * time.Second, lifetime: time.Minute}, streamTiming{startDelay: 3 * time.Second}, 8},
 	} {
 		t.Run(name, func(t *testing.T) {

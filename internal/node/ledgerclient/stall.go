@@ -36,12 +36,17 @@ const (
 func (f *Follower) detectStalls(ctx context.Context) {
 	detector := stallDetector{endpointCount: len(f.client.endpoints), profile: f.config.Profile, isSigner: len(f.config.Keys) > 0}
 	var switchCount uint64
+	var hasStalled bool
 	for wait.Sleep(ctx, f.config.ProbeInterval/2) {
 		// Otherwise an endpoint could use up the checks of its successor, and close its stream just before the last.
 		if count := f.client.StreamFailures.Load(); count != switchCount {
 			switchCount, detector.endpointProgress = count, endpointProgress{}
+			if !hasStalled { // The switch came between two checks, so the successor has had only a part of this interval.
+				continue
+			}
 		}
-		if heights := f.GetHeights(); detector.checkStream(heights, f.frameProgress.GetReceivedBytes()) {
+		heights := f.GetHeights()
+		if hasStalled = detector.checkStream(heights, f.frameProgress.GetReceivedBytes()); hasStalled {
 			f.mutex.Lock()
 			f.endStream(fmt.Errorf("stream stalled at height %d, the ledger has %d", heights.Stream, heights.Signed))
 			f.mutex.Unlock()
