@@ -16,6 +16,8 @@ Every check ran on the product source of 570cac29. The only later change to it i
 A tester that wrote none of the product added the cut links and the second checker, and showed that it fails on 11 corrupted records. On four saturated cores, earlier runs with 1 s blocks missed G7's deadline, so that tester's `standard` uses 3 s.
 Each workload leaves some checks `untested`. On geth those are the other clients, the connector, listings and the closing. [The manual](../docs/promise-check.md) lists what no check covers.
 
+After NODE-840's fix, `tools/promisecheck` ran once more in each setting. `fast` (seed 433723866) and geth (1943616513) passed. **`standard` (3088117069) [failed](bugs/FINAL-800-two-violations-in-one-recorded-run.md)** the checks `restart` and `G7-full-blocks`, and was not repeated.
+
 ## Simulation
 
 Seeds 1,000,000 to 1,009,999 of `kaldera simulate` ran twice, in `standard`. At 4c43b90b, one failed and showed [SEED-800](bugs/SEED-800-shards-of-lost-keys-are-awaited.md). After its fix, all 10,000 passed. `fast` had no such sweep.
@@ -37,7 +39,7 @@ These scripts fail unchanged, because they use something that this release [brea
 ## Tests
 
 `make test-go` passed five times in a row without cached results, on eight cores, at load averages of 41 to 63. `make test` passed on two cores in 505 s beside them.
-On a fresh clone, `make devnet` and the README's six commands worked.
+On a fresh clone, `make devnet` and the README's six commands worked. `scenario verify` was not run to its end.
 
 ## Against 699c950e on one machine
 
